@@ -53,7 +53,7 @@ At 7c2cad6, with all rules and that commit's passes:
 | `temperatures`, 97.2 | Shuffled; flipped targets; sensors × 3.6 | -0.1; 0.2; -0.1 | 6; 6; 0 | 6 each |
 | `pumps`, 19.3 | Random; shuffled; sensors × 3.6; missed | **4.0**; 1.0; **3.7**; 0.8 | 6; 3; 0; 0, but **1 sound site for 2 passes** | 6; **0; 2**; 5 |
 
-Asking for a learned model before the slope counts did not spare that sound site, so it was dropped. The cause is not known.
+Asking for a learned model before the slope counts did not spare that sound site, so it was dropped. The cause is [below](#the-sound-site-of-pumps).
 
 The full model of `pumps`, at 300 sites and b6b0ee0, scored 65.5 when sound and 67.5 with random labels at 15 sites. All 15 were left out and named, and no other.
 On ten real nodes, a site with random labels was left out of 133 of its 158 passes, and named. The passes did not win back what it had cost the average: 78.0, where the simulator gives 82.0 without that site.
@@ -80,8 +80,38 @@ In `experiments/influence/precise.py` a sound site's gradients reach 11, 23 and 
 Outside classifiers, a factor that all layers share is now excused up to 16 with a smaller loss, and up to 2 otherwise. The loss is 4.89, and nobody is named. A fault of 16 times in `unusual.py` is still found.
 That moves a bound, and is still a guess. The gauge stays, since it answers wrong arithmetic, which no `Fit` shows.
 
+## The sound site of `pumps`
+
+We recorded every `Fit` of six runs: sound on two seeds, shuffled on two, random and missed. Of 15,330 measures, three left out a sound site.
+Each time the model had not learned that site, and only 48 or 49 of its rows varied. So few show their dependence by only about 4 ± 1 standard errors, which now and then is under the bound of 3.
+Now a site that the model ignores is left out only if as many of its peers' rows would show 6. On the same records no sound site is left out, and the bad ones 151 times, as before.
+The bound was chosen on one of those records. Other workloads were not run again.
+
+## Sketched passes and own loops
+
+| How a cell's fits could meet in sketched passes | |
+| --- | --- |
+| In the sums | A sum gives no median, and a slot for each site would take bytes from every fleet's gradients. Not built |
+| In gossip | Each is then of another model, and some runs have no gossip. Not built |
+| **A site whose own fit is doubtful asks its cell, and applies the same rule** | In those records, 1.2% of the sound sites' fits were doubtful, and all that were left out |
+
+Such a site sends zeros, so that the passes and the seal do not take it for absent. A loop's 32 steering rows are too few to measure, so it is handed 256 that train.
+
+| Fleet, one run each | Result |
+| --- | --- |
+| 4 real nodes, one with flipped targets, closing passes only: a task; a loop | An R² of 99.9 after an average of 75.4; 100.0 after 97.0. It was left out of 102 of 123 passes |
+| 8 real nodes, whole passes: likewise | 99.3 after 93.8; 99.6 after 98.6 |
+| `tiny`, 8 simulated sites with gossip, 65.4 when sound | One with random labels: 59.6, where its absence gives 59.2 |
+| `temperatures`, likewise, 98.9 | One with flipped targets: 99.0 |
+| Those two with a sound site that is noisy, of its own make, a consumer or larger | Nobody was left out in five runs |
+
+## A site that is left out does not judge
+
+Where one site of four has flipped targets, the best model for all rows has half of the true slope, so the seal refused the right one.
+Comparing fits anew at the seal needs no memory, but would silence a sound site that the candidate has forgotten, which is the one that the seal must hear.
+So the site counts the passes that left it out (`learning/influence/pass_record.py`), and stores that count.
+
 ## Left open
 
-- Sketched passes and own loops leave nobody out. So one flipped site of four still ruins a small fleet.
-- A site that is left out still judges, and can outweigh the others' gain.
+- One site of four with a flipped sensor still ruins a small fleet.
 - Missed faults cost up to 4.3 points. On `tiny` the model soon fits such a site, so no contradiction is left to see.

@@ -55,8 +55,8 @@ def withheld_rows(fleet, adjusts):
 def record(settings):
     found, judged, align = {"settings": dict(settings)}, members.Members.judged, aligning.align
 
-    def spy(fleet, correction, *, adjusts):
-        pooled = judged(fleet, correction, adjusts=adjusts)
+    def spy(fleet, correction, *, adjusts, **others):
+        pooled = judged(fleet, correction, adjusts=adjusts, **others)
         if "shares" not in found:
             average, final = fleet.corrected([]), fleet.corrected(correction)
             found.update(adjusts=adjusts, improves=verdict(pooled, None, fleet.standings()).ships, shares={})

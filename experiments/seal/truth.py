@@ -16,9 +16,9 @@ from skerry.merge.seal.verdict import verdict
 def compare(settings):
     seen, corrections, judged = [], [], Members.judged
 
-    def judge(members, correction, *, adjusts):
+    def judge(members, correction, **others):
         corrections.append(members.corrected(correction))
-        return judged(members, correction, adjusts=adjusts)
+        return judged(members, correction, **others)
 
     def decide(sums, *others):
         seen.append((sums, verdict(sums, *others)))

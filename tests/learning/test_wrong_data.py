@@ -1,7 +1,5 @@
 """What sites with random labels cost a simulated fleet."""
 
-import pytest
-
 from benchmarks.bad_sites.tasks import write_task
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
@@ -21,7 +19,7 @@ def test_whole_passes_leave_out_the_sites_with_random_labels_and_no_other(tmp_pa
     assert [site for site in range(SITES) if f"left_out_{site}" in found] == bad_sites(SITES, SHARE, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole passes leave a site out")
 def test_in_sketched_passes_random_labels_cost_little_more_than_absent_sites(tmp_path):
-    absent, random = (figures(tmp_path, kind, "sketch")["accuracy"] for kind in ("absent", "random"))
-    assert random > absent - 1.5
+    absent, random = (figures(tmp_path, kind, "sketch") for kind in ("absent", "random"))
+    assert random["accuracy"] > absent["accuracy"] - 1.5
+    assert [site for site in range(SITES) if f"left_out_{site}" in random] == bad_sites(SITES, SHARE, 1)

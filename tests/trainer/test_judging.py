@@ -21,6 +21,7 @@ from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.influence.pass_record import PassRecord
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, load_task
@@ -31,6 +32,7 @@ from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
+from skerry.whole.contradiction import Finding
 from tests.merge import verdicts
 from tests.merge.verdicts import NAMES, improves, report
 from tests.validation.logs import cut_of, withholding
@@ -452,11 +454,12 @@ def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sam
     assert scores.final > 90
 
 
-@pytest.mark.parametrize(
-    "sign",
-    [1, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that site judges too"))],
-)
+@pytest.mark.parametrize("sign", [1, -1])
 def test_a_flipped_site_does_not_outweigh_the_gain_of_the_sound_ones(judge, sign):
     features = torch.randn(4, 4000, 1)
     sites = [Rows(each, each * factor) for each, factor in zip(features, (1, 1, 1, sign), strict=True)]
-    assert verdicts.judged(pool(judge(sites, linear([[0.5]]), linear([[1.0]])))).ships
+    (*sound, last), record = judge(sites, linear([[0.5]]), linear([[1.0]])), PassRecord()
+    for _ in range(3):
+        record.add(Finding("sign", 9.0, -1.0) if sign < 0 else None)
+    assert verdicts.judged(sums := pool([*sound, record.counted(last)])).ships
+    assert len(report(sums).worst) > 1 and not report(sums).unjudged.sites

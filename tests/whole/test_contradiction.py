@@ -9,8 +9,9 @@ from torch import nn
 
 from skerry.formats.whole import WholeSettings
 from skerry.learning.influence.fit import fit_of
+from skerry.learning.influence.pass_record import PassRecord
 from skerry.tasks.objective import Objective
-from skerry.whole.contradiction import Finding, left_out, suspicion
+from skerry.whole.contradiction import Finding, Fit, left_out
 from skerry.whole.steering import Reading, Steering, steer
 
 
@@ -121,10 +122,32 @@ def test_a_member_that_has_measured_an_older_model_is_not_taken_to_have_another_
     assert not left_out(dict(enumerate([older, *(fit("quantities") for _ in range(7))])), 0.5)
 
 
+def record_of(passes):
+    record = PassRecord()
+    for each in passes:
+        record.add(Finding("sign", 9.0, -1.0) if each == "x" else None)
+    return record
+
+
+def test_a_few_faults_of_a_make_that_is_not_yet_learned_are_no_evidence():
+    """As at a sound site of `pumps`, whose 48 faults showed their dependence by 2.2 to 4.7 standard errors."""
+    usual = Fit(120, 1.9, 2.0, 0.9, 0.1, 0.06, 10.7, 10.7, classes=b"\xff\xff")
+    unlearned = Fit(48, 2.9, 1.84, 0.14, 0.21, 0.008, 2.2, 2.2, fails_unseen=True, classes=b"\xa1\xfe")
+    assert not left_out(dict(enumerate([unlearned, *[usual] * 7])), 0.5)
+    assert list(left_out(dict(enumerate([replace(unlearned, rows=100), *[usual] * 7])), 0.5)) == [0]
+
+
 def test_a_site_is_named_from_its_third_time():
-    found = Finding("sign", 9.0, -1.0)
-    assert suspicion([None, found, found]) is None
-    assert "left out of 3 of its 5 passes" in suspicion([None, found, found, found, None])
+    assert record_of(".xx").suspicion is None
+    assert "left out of 3 of its 5 passes" in record_of(".xxx.").suspicion
+
+
+@pytest.mark.parametrize(
+    ("passes", "may_judge"),
+    [("", True), ("xx", True), ("..xxxxxx.x", False), (".xxxxx....", True), (20 * "." + "xxx", True)],
+)
+def test_only_a_site_that_was_left_out_of_most_later_passes_does_not_judge(passes, may_judge):
+    assert record_of(passes).may_judge == may_judge
 
 
 def test_too_few_rows_and_unsound_numbers_are_no_evidence():

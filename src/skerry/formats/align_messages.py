@@ -65,6 +65,14 @@ class AskHeld(Message, frozen=True, tag=24):
     """Answered with the furthest `Handover` whose chunks the peer holds, and can pay to send."""
 
 
+class AskFit(Message, frozen=True, tag=25):
+    """Answered with `Fitted`."""
+
+
+class Fitted(Message, frozen=True):
+    fit: bytes = b""  # the last that the peer has measured: see `whole.contradiction`
+
+
 class SliceName(NamedTuple):
     """One slice of one round of one turn."""
 
@@ -144,4 +152,4 @@ class AlignReply(Message, frozen=True):
     has_strayed: bool = False  # it has sent its addend to another site than the asker
 
 
-AlignRequest = Look | AskHeld | Addend | PollTotal
+AlignRequest = Look | AskHeld | AskFit | Addend | PollTotal

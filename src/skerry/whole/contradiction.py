@@ -1,4 +1,4 @@
-"""Which members of a visit have rows that contradict the fleet's, and so get no share in it.
+"""Which members of a pass have rows that contradict the fleet's, and so get no share in it.
 
 A large loss is no evidence: a site may be noisy, or know what no other does. Its targets must be the model's own
 outputs with another sign or unit, or depend on nothing in its rows while other sites' do. Nothing is remembered, so a
@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 from numpy.typing import NDArray
 
-FEWEST_MEMBERS, VISITS_TO_NAME = 4, 3
+FEWEST_MEMBERS = 4
 MOST_COLUMNS = 96  # of a row's values. Of more, every site takes the same few
 APART = 0.5  # of the range of the others' means in a column, and of the site's spread in it
 FIRST_PROGRESS = 0.15  # until then every site trains the model, so that it can learn an unusual one
@@ -25,6 +25,7 @@ SURE, PLAINLY = 3.0, 10.0  # standard errors
 MOST = 0.7  # of the members
 LONE_SHARE = 0.25  # of a site's classes. If the others lack more, they cannot contradict it
 HARDLY, MIRRORED, OTHER_UNIT = 0.3, -0.5, 1.5  # times the usual slope
+NEARLY = 1.2  # a slope that is within this factor of 1 shows that the model suits the site
 LEARNED = 0.1  # the usual squared correlation, below which sound sites may still be unlearned
 AS_CLOSELY = 0.5  # times the usual squared correlation
 NO_EASIER, LOSS_OF_SIGN, LOSS_OF_UNIT = 0.9, 2.0, 8.0  # times the usual loss
@@ -89,11 +90,10 @@ def left_out(fits: Mapping[int, Fit | None], progress: float) -> dict[int, Findi
     return contradicting(fits) if progress >= FIRST_PROGRESS else {}
 
 
-def suspicion(findings: Sequence[Finding | None]) -> str | None:
-    """From each of a site's visits so far."""
-    if len(found := [*filter(None, findings)]) < VISITS_TO_NAME:
-        return None
-    return f"it was left out of {len(found):,} of its {len(findings):,} passes: {found[-1].evidence}"
+def is_doubtful(fit: Fit) -> bool:
+    """Whether it is worth comparing with others."""
+    is_unrelated = (fit.of_features if fit.fails_unseen else fit.dependence) < SURE
+    return is_unrelated or not (fit.classes or 1 / NEARLY < fit.slope < NEARLY)
 
 
 def contradicting(given: Mapping[Site, Fit | None]) -> dict[Site, Finding]:
@@ -150,6 +150,7 @@ def _finding(fit: Fit, usual: _Usual) -> Finding | None:
     loss, slope, doubt = fit.loss / usual.loss, fit.slope / usual.slope, SURE * fit.error / usual.slope
     if min(fit.loss, fit.constant) > NO_EASIER * usual.loss:
         is_ignored = abs(slope) < HARDLY and slope + doubt < 1 and fit.reverse < HARDLY * usual.reverse
+        is_ignored &= not fit.rows * usual.dependence < 2 * SURE  # so few rows can hide a dependence by chance
         would_show = fit.rows * usual.dependence > PLAINLY and fit.slope < SURE * fit.error
         is_by_heart = fit.fails_unseen and fit.of_features < SURE and fit.rows * usual.of_features > PLAINLY
         if is_by_heart or (fit.dependence < SURE and (would_show or (is_ignored and loss > MORE_LOSS))):

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 
 from skerry.fleet.cells import CELL_SIZE
 from skerry.formats.align import AlignPlan, Turn, TurnReport
-from skerry.learning.align.judge import Losses
+from skerry.learning.align.judge import JUDGE_EVERY, Losses
 from skerry.learning.align.remainders import Remainders
 from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
 from skerry.learning.align.slices import deal, gather
@@ -24,6 +24,7 @@ from skerry.learning.influence.readings import PassGauge
 from skerry.tensors.addends import Values, decode
 from skerry.tensors.state import State
 from skerry.whole.class_mix import NO_EVIDENCE, ClassMix
+from skerry.whole.contradiction import FIRST_PROGRESS, Finding
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
 
@@ -69,6 +70,8 @@ class Aligner:
         self._gradients: dict[str, Tensor] = {}
         self._gradient_rows, self._loss_sum = 0, 0.0
         self.class_mix: ClassMix | None = None  # for the glue to set, if the loss could be adjusted
+        self.finding: Finding | None = None  # likewise: why the site is to add no gradient and no loss
+        self._measured: int | None = None
         self._withheld_losses: dict[int, float] = {}  # by pass of this turn
         self._earlier_losses: tuple[float, float] | None = None
         self._gauge = PassGauge(self._shared.parameters, pretrained)
@@ -136,6 +139,16 @@ class Aligner:
         self._gradient_rows, self._loss_sum = self._gradient_rows + rows, self._loss_sum + rows * loss
         return True
 
+    def fit_due(self) -> int | None:
+        """Not None if the site is to measure its `Fit` in this pass. Members that do so together get one number."""
+        turn, every = self.turn, max(JUDGE_EVERY, math.ceil(FIRST_PROGRESS * self._plan.site_passes))
+        progress = turn.start + (turn.end - turn.start) * self.round / turn.passes
+        number = turn.number << 16 | self.round // every
+        if number == self._measured or progress < FIRST_PROGRESS or self._shared.notes.is_surveying:
+            return None
+        self._measured = number
+        return number
+
     def unscored_passes(self) -> Iterator[int]:
         """Those whose withheld loss this pass still needs. The model holds each in turn, in eval mode."""
         shared = self._shared
@@ -162,6 +175,8 @@ class Aligner:
             exact = [self._with_reading(evidence)] if shared.notes.adjusts is None else []
             self._sent = deal(exact, shared.norms.take(), self._rows, size)
             return self._sent
+        if self.finding:
+            self._remainders, self._gradients = Remainders(shared.descent, self._plan.settings.kept), {}
         values = self._remainders.values(self._gradients, self._gradient_rows)
         self._gradients = {}
         losses = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))] if shared.is_judged else []
@@ -224,7 +239,7 @@ class Aligner:
         if withheld_loss:
             for each in self.unscored_passes():
                 self.add_withheld_loss(each, *withheld_loss())
-        if self._gauge.has_other_units and self._gauge.is_correcting:
+        if self.finding or (self._gauge.has_other_units and self._gauge.is_correcting):
             return losses
         judged = shared.judge.best_pass, self.round, AVERAGE
         best, now, average = (self._withheld_losses.get(each, math.nan) for each in judged)

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,7 @@ from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit, columns_of
 
 MOST_ROWS, MOST_COLUMNS, CLASS_BITS = 512, 1024, 1024
-ENOUGH_RARE, MOST_READ = 48, 4096  # rows
+ENOUGH_ROWS, ENOUGH_RARE, MOST_READ = 256, 48, 4096  # rows
 LEAST_VARYING = 16  # rows. Fewer could hide a dependence, and give a row away
 
 
@@ -28,14 +28,16 @@ def fit_of(
     model: nn.Module,
     batches: Iterable[Any],
     least_rows: int,
-    enough_rows: int = 256,
+    enough_rows: int = ENOUGH_ROWS,
     unseen: Any = None,
+    seen: Iterator[Tensor] | None = None,
 ) -> Fit | None:
     """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
 
     If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
-    `unseen` is a batch of withheld rows.
+    `unseen` is a batch of withheld rows. `seen` has the outputs for each batch in turn, if a loop has run the model.
     """
+    forward = model if seen is None else lambda *_: next(seen)
     with tolerated(), evaluating(model):
         parts, readings, rows, labels = [], [], 0, Counter[int]()
         for batch in batches if objective.kind else ():
@@ -45,7 +47,7 @@ def fit_of(
                 are_rare = targets != labels.most_common(1)[0][0]
                 arguments, targets = [arguments[0][are_rare]], targets[are_rare]
             if len(targets):
-                parts.append(_lined_up(objective, arguments[0], model(*arguments), targets))
+                parts.append(_lined_up(objective, arguments[0], forward(*arguments), targets))
             if objective.kind == "quantities":
                 readings.append(_readings(arguments, len(targets)))
             if objective.kind == "classes" and targets.ndim == len(arguments) == 1 and torch.is_tensor(arguments[0]):
@@ -61,7 +63,7 @@ def fit_of(
                 fit = replace(fit, features=_summed_up(torch.cat(readings)))
             if fit and unseen is not None:
                 arguments, targets = split(for_model(unseen, model))  # type: ignore[misc]
-                loss = objective.of_outputs(*_lined_up(objective, None, model(*arguments), targets)[1:])
+                loss = objective.of_outputs(*_lined_up(objective, None, forward(*arguments), targets)[1:])
                 fit = replace(fit, fails_unseen=bool(loss > fit.constant))
             return fit
     return None

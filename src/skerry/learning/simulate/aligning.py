@@ -2,6 +2,7 @@
 
 import random
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
 from typing import TypeVar
@@ -11,14 +12,16 @@ import torch
 from skerry.formats.align import Course, Turn
 from skerry.formats.withheld import pool
 from skerry.learning.align.shared import Handover
+from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet, Shard
-from skerry.learning.simulate.members import Members, Weights, deaths_of
+from skerry.learning.simulate.members import Members, Seat, Weights, deaths_of
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.passes import take_passes
 from skerry.merge.align.course import after, next_turn
 from skerry.merge.seal.verdict import verdict
 from skerry.tasks.model import layout_of
 from skerry.tensors.addends import add
+from skerry.whole.contradiction import Finding, Fit, contradicting, is_doubtful
 
 Figures = dict[str, float]
 Scorer = Callable[[Weights], Figures]
@@ -33,11 +36,12 @@ def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Fig
         candidates, adjusts, figures = (
             run.whole_passes() if setup.align and setup.align.visits else run.sketched_turns()
         )
-        judged = [pool(run.each(Members.judged, each, adjusts=adjusts)) for each in candidates]
+        judged = [pool(run.each(Members.judged, each, records=run.records, adjusts=adjusts)) for each in candidates]
         standings = [standing for part in run.each(Members.standings) for standing in part]
     sealed = next((number for number, found in enumerate(judged) if verdict(found, setup.metric, standings).ships), 2)
     models = {"loss_before": judged[0].average, "loss_after": judged[0].final}
     losses = {name: judged[0].scores(model).get("loss", 0.0) for name, model in models.items() if model}
+    figures |= {f"left_out_{site}": each.left_out for site, each in run.records.items() if each.left_out}
     final = run.own.corrected(candidates[sealed] if sealed < len(candidates) else [])
     return final, figures | {"candidate": sealed, "adjusts": adjusts} | losses
 
@@ -50,6 +54,8 @@ class _Run:
         assert setup.align is not None
         self._schedule, self._trial, self._random = setup.align, setup.trial, random.Random(setup.trial.seed)
         self._deaths, self._model_bytes = deaths_of(setup.trial, self._random), layout_of(setup.initial).model_bytes
+        self.records = defaultdict[int, PassRecord](PassRecord)
+        self._fits, self._findings = dict[int, Fit | None](), dict[int, Finding]()
         self._addends = 0
 
     @cached_property
@@ -83,9 +89,19 @@ class _Run:
 
     def whole_passes(self) -> Aligned:
         allowance_bytes = self._schedule.allowance_bytes - self._setup.visits.closing_bytes
-        passed = take_passes(self._workers, self._averaged, allowance_bytes, self._deaths, self._scores)
+        passed = take_passes(self._workers, self._averaged, allowance_bytes, self._deaths, self._scores, self.records)
         figures = {f"whole_{name}": each for name, each in self._scores(passed.weights).items()} | passed.figures
         return [self.own.correction_to(passed.weights)], passed.adjusts, figures
+
+    def _compare(self, seats: list[Seat]) -> None:
+        """As `merge.align.comparing` does."""
+        for _, site in seats:
+            self.records[site].add(self._findings.get(site))
+        if new := {site: fit for part in self.each(Members.fits, set(seats)) for site, fit in part.items()}:
+            self._fits |= new
+            cells = (contradicting({site: self._fits.get(site) for site in cell}) for cell in self._setup.cells)
+            doubtful = {site for site, fit in self._fits.items() if fit and is_doubtful(fit)}
+            self._findings = {site: each for found in cells for site, each in found.items() if site in doubtful}
 
     def _take(self, turn: Turn, handed: Handover | None) -> Handover:
         shared, size = self.own.shared, self.own.plan.each_pass
@@ -95,7 +111,9 @@ class _Run:
             alive = [seat for part in self.each(Members.seats, progress) for seat in part]
             alive.sort(key=lambda seat: (places[seat[0]], seat[1]))
             seats = [seat for seat in alive if self._random.random() >= self._trial.align.late]
-            sent = {seat: each for part in self.each(Members.addends, set(seats)) for seat, each in part.items()}
+            parts = self.each(Members.addends, set(seats), self._findings)
+            sent = {seat: each for part in parts for seat, each in part.items()}
+            self._compare(seats)
             addends = [each for seat in seats if (each := sent[seat])]
             totals = [
                 add([each[s] for each in addends], size.total_bytes // size.slices, self._random.getrandbits(63))

@@ -17,13 +17,17 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.shared import Handover, SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.retention import keeper
 from skerry.learning.simulate.pooled import CellGradients
 from skerry.learning.simulate.trial import Setup, Trial
+from skerry.learning.whole.task_source import task_fit
 from skerry.merge.seal.verdict import Standing
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
+from skerry.tasks.undo import random_state_kept
 from skerry.tensors.correction import apply, encode
+from skerry.whole.contradiction import Finding, Fit
 
 Weights = Mapping[str, Tensor]
 Seat = tuple[int, int]  # a cell and a site, which is -1 if the cell is pooled
@@ -92,14 +96,25 @@ class Members:
         turn = self.shared.turn
         return [seat for _, _, seat in self._alive(turn.cells, turn.start + progress * (turn.end - turn.start))]
 
-    def addends(self, seats: Container[Seat]) -> dict[Seat, list[bytes] | None]:
+    def addends(self, seats: Container[Seat], findings: Mapping[int, Finding]) -> dict[Seat, list[bytes] | None]:
         sent, device = {}, torch.device(self._trial.device).type
         for aligner, gradients, seat in self._members:
             if seat in seats:
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
                     gradients.add_to(aligner)
+                aligner.finding = findings.get(seat[1])
                 sent[seat] = aligner.addends(gradients.withheld_loss)
         return sent
+
+    def fits(self, seats: Container[Seat]) -> dict[int, Fit | None]:
+        """Of the sites that are due to measure one. A pooled cell has none."""
+        fits = {}
+        for aligner, gradients, seat in self._members:
+            if seat in seats and isinstance(gradients, TaskGradients) and (number := aligner.fit_due()) is not None:
+                with random_state_kept():
+                    found = task_fit(gradients, self._model, self._setup.training.least_rows, (number, seat[1]))
+                fits[seat[1]] = found and replace(found, visit=number)
+        return fits
 
     def apply(self, totals: Sequence[bytes], progress: float) -> None:
         with torch.no_grad():
@@ -117,13 +132,15 @@ class Members:
         )
         return copy.deepcopy(tensors_of(self._model))
 
-    def judged(self, correction: Sequence[bytes], *, adjusts: bool) -> Withheld:
+    def judged(self, correction: Sequence[bytes], *, adjusts: bool, records: Mapping[int, PassRecord] = {}) -> Withheld:
         """By each living site, as in the seal."""
         model, training = self._model, self._setup.training
         states = {"average": self._average}
         states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
         return pool(
-            Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
+            records.get(site.index, PassRecord()).counted(
+                Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
+            )
             for site, data in self._rows.items()
             if site.index not in self._deaths
         )

@@ -40,7 +40,7 @@ class Source(Protocol):
 
     def steering_loss(self) -> Generator[Any, None, Loss]: ...
 
-    def fit(self, least_rows: int, /) -> Fit | None:
+    def fit(self, least_rows: int, /) -> Generator[Any, None, Fit | None]:
         """After a pass. Without one, the site is never left out."""
 
 
@@ -92,7 +92,7 @@ class Member:
     def score_view(self) -> Generator[Any, None, None]:
         """After `send`, at the same weights."""
         self._withheld = _finite((yield from self._source.steering_loss()))
-        self._fit = self._source.fit(self._least_rows)
+        self._fit = yield from self._source.fit(self._least_rows)
 
     @property
     def wants_average(self) -> bool:

@@ -18,10 +18,35 @@ from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.influence.fit import fit_of
+from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.whole.rows import batches, labels_of
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
+
+
+def visit_of(steering: Steering) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(steering))
+
+
+def task_fit(
+    gradients: TaskGradients,
+    model: nn.Module,
+    least_rows: int,
+    seed: tuple[int, int],
+    batch_rows: int = 0,
+    chances: Tensor | None = None,
+) -> Fit | None:
+    """On rows that train, so that it shows as soon as the model begins to learn them."""
+    with tolerated(), gradients.shift.applied():
+        batch_rows = batch_rows or gradients.batching(ENOUGH_ROWS)[1]
+        count = math.ceil(row_count(gradients.training_rows) / batch_rows)
+        drawn = batches(gradients.training_rows, batch_rows, seed, chances)
+        some = gradients.sample if gradients.is_stream else islice(drawn, count)
+        steering = torch.from_numpy(gradients.cut.steering)
+        spread = steering[:: len(steering) // batch_rows + 1]
+        unseen = take(gradients.judging_rows.dataset, spread) if len(spread) else None
+        return fit_of(gradients.objective, model, some, least_rows, unseen=unseen)
+    return None
 
 
 class TaskSource:
@@ -48,7 +73,7 @@ class TaskSource:
         if not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
         count, self._batch_rows = gradients.batching(rows)
-        self._visit = zlib.crc32(msgspec.msgpack.encode(steering))
+        self._visit = visit_of(steering)
         has_worths = self._labels is not None and max(self.classes) < len(steering.worths)
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
@@ -77,17 +102,10 @@ class TaskSource:
         rows = sum(map(rows_in, gradients.sample)) or count
         return Loss(total / count * rows, rows) if count else Loss()
 
-    def fit(self, least_rows: int) -> Fit | None:
-        """On rows that train, so that it shows as soon as the model begins to learn them."""
-        gradients, found = self._gradients, None
-        with tolerated(), self.shift.applied():
-            count = math.ceil(row_count(gradients.training_rows) / self._batch_rows)
-            drawn = batches(gradients.training_rows, self._batch_rows, (self._visit, self._site), self._chances)
-            some = gradients.sample if gradients.is_stream else islice(drawn, count)
-            steering = torch.from_numpy(gradients.cut.steering)
-            spread = steering[:: len(steering) // self._batch_rows + 1]
-            unseen = take(gradients.judging_rows.dataset, spread) if len(spread) else None
-            found = fit_of(gradients.objective, self._model, some, least_rows, unseen=unseen)
+    def fit(self, least_rows: int) -> Generator[Any, None, Fit | None]:
+        yield from ()
+        seed = self._visit, self._site
+        found = task_fit(self._gradients, self._model, least_rows, seed, self._batch_rows, self._chances)
         return found and replace(found, visit=self._visit)
 
     @cached_property

@@ -14,6 +14,7 @@
     log           keeps a turn's finished rounds, on which its members agree
     catch_up      copies rounds from members that are further on
     trainer_port  passes hand-overs, addends and totals between the log and the trainer
+    comparing     finds whether the site's rows contradict its cell's
     pacing        says how long to wait, and how many passes a site can pay for
 
 Daemons only add and relay. `skerry.learning.align` says what the sums mean. Nothing here is consensus: sites may end on

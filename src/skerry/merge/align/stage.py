@@ -20,8 +20,10 @@ from skerry.formats.align_messages import (
     Addend,
     AlignReply,
     AlignRequest,
+    AskFit,
     AskHeld,
     Baton,
+    Fitted,
     Handover,
     Look,
     Rank,
@@ -33,6 +35,7 @@ from skerry.formats.status import Waiting
 from skerry.merge.align import steering
 from skerry.merge.align.attendance import Attendance, Part
 from skerry.merge.align.batons import Batons
+from skerry.merge.align.comparing import Comparing
 from skerry.merge.align.course import passes_left
 from skerry.merge.align.log import LOGS_PREFIX, Log, Position
 from skerry.merge.align.pacing import Pacing
@@ -71,6 +74,7 @@ class Align:
         self._cell = context.topology.cell_of(context.me)
         self._part = Part(context, schedule)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
+        self._comparing = Comparing(context, self.trainer)
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
         self._setting = Setting(context, schedule, member, offload, self._part, self.batons.left, self._next_baton)
         awake_s = self.trainer.awake_s
@@ -174,6 +178,8 @@ class Align:
             return self.batons.answer(request)
         if isinstance(request, AskHeld):
             return self._offered()
+        if isinstance(request, AskFit):
+            return self._comparing.answer()
         self.batons.left.discard(peer)
         tag = request.name.tag
         if tag != self.batons.rank.tag:
@@ -186,7 +192,7 @@ class Align:
 
     def purpose_of(self, answer: object) -> Purpose:
         if not isinstance(answer, AlignReply):
-            return Purpose.UPKEEP
+            return Purpose.PASSES if isinstance(answer, Fitted) and answer.fit else Purpose.UPKEEP
         return self._part.purpose_of(answer.total.payload if answer.total else b"")
 
     async def _leave_early(self) -> None:
@@ -219,6 +225,7 @@ class Align:
         if not self._has_joined:
             self._has_joined = True
             self._tasks.spawn(self.trainer.awake_s.run())
+            self._tasks.spawn(self._comparing.run())
             self._tasks.spawn(self._follow_batons()).add_done_callback(lambda _: self._changed.fire())
 
     async def _follow_batons(self) -> None:

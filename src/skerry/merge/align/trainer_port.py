@@ -20,6 +20,7 @@ from skerry.merge.align.log import Log
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner
 from skerry.waiting import AwakeClock, Signal, change, now, until
+from skerry.whole.contradiction import Finding, Fit
 from skerry.whole.kinds import Kinds
 from skerry.whole.steering import Reading, Steering
 
@@ -43,6 +44,7 @@ class Offer(Struct, tag=True):
     scores: Withheld | None = None
     kinds: Kinds | None = None
     reading: Reading | None = None  # None from a trainer that gives no gradients
+    fit: Fit | None = None  # with the addends of a sketched pass: the last that it has measured
 
 
 class Begin(Struct, tag=True):
@@ -61,6 +63,7 @@ class Totals(Struct, tag=True):
     lineage: bytes
     missed: list[int]  # the slices that lack this site's addend
     wanted: bool
+    finding: Finding | None = None  # why the site is to have no share in the next pass
 
 
 class End(Struct, tag=True):
@@ -143,7 +146,10 @@ class TrainerPort:
         self._scores: tuple[Score, Withheld] | None = None
         self._asked: Score | None = None
         self.mend_average: Callable[[], Awaitable[None]] | None = None  # which the trainer reads from the disk
-        self.changed = Signal()
+        self.fit: Fit | None = None
+        self.settled_fit: Fit | None = None  # the same a pass later, when the other members have measured too
+        self.finding: Finding | None = None  # for `Comparing` to set
+        self.changed, self.has_settled = Signal(), Signal()
 
     @property
     def report(self) -> TurnReport | None:
@@ -198,6 +204,8 @@ class TrainerPort:
             result = Result(correction, state, offer.report, self._site, 1, offer.done and not work.had_last_pass)
             work.result = offer.lineage, result
             offer.handover = [], []
+        if offer.addends:
+            self._note(offer.fit)
         self._offer = offer
         self.changed.fire()
         while True:
@@ -208,6 +216,13 @@ class TrainerPort:
                 return order
             if work is self._work and not self._question:
                 await change(self.changed, *[work.log.changed] if work else [])
+
+    def _note(self, fit: Fit | None) -> None:
+        if (fit and fit.visit) != (self.fit and self.fit.visit):
+            self.fit = fit
+        elif self.settled_fit is not self.fit:
+            self.settled_fit = self.fit
+            self.has_settled.fire()
 
     def current(self) -> Offer | None:
         """For the pass at the log's end."""
@@ -281,7 +296,7 @@ class TrainerPort:
         was_in, work.had_last_pass = self._site in before.adders, after.progress >= 1
         missed = [slice for slice, total in enumerate(totals) if (self._site in total.toggled) == was_in]
         payloads = [total.payload for total in totals]
-        return Totals(payloads, after.progress, after.lineage, missed, work.wants(after.passes))
+        return Totals(payloads, after.progress, after.lineage, missed, work.wants(after.passes), self.finding)
 
     def forgive(self) -> None:
         """When most trainers were late, none is to blame."""

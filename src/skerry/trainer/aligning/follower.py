@@ -12,6 +12,8 @@ from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import AlignSchedule
 from skerry.learning.align.aligner import Aligner
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.whole.task_source import task_fit
 from skerry.linux import release_freed_memory, uncontended_s
 from skerry.merge.align.trainer_port import Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
 from skerry.tensors import correction
@@ -19,9 +21,12 @@ from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import is_admitted
 from skerry.trainer.aligning.judging import Gradients, judge
+from skerry.trainer.aligning.loop_outputs import Hook
+from skerry.trainer.aligning.stored_record import read_record, write_record
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
+from skerry.whole.contradiction import Finding, Fit
 
 
 class Follower:
@@ -41,6 +46,9 @@ class Follower:
         self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
         self._visitor: Visitor | None = None
+        self._fit: Fit | None = None
+        self._record = read_record(bundle)
+        trainee.mixer.pass_suspicion = self._record.suspicion
 
     @property
     def is_due(self) -> bool:
@@ -77,15 +85,17 @@ class Follower:
             return Offer()
         if isinstance(order, Errand):
             self._visitor = self._visitor or Visitor(self._bundle, trainee, self._average(), gradients)
-            with trainee.model.register_forward_hook(_Pulse(self._report)):
+            if isinstance(order, Pass):
+                self._count(order.steering.left_out.get(self._bundle.index))
+            with trainee.model.register_forward_hook(Hook(lambda *_: self._report())):
                 return (yield from self._visitor.obey(order, _timer))
         self._visitor = None
         if isinstance(order, Score):
             model = average = self._average()
             model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)
             judging = judge(self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts)
-            with trainee.model.register_forward_hook(_Pulse(self._report)):
-                return Offer(scores=(yield from judging))
+            with trainee.model.register_forward_hook(Hook(lambda *_: self._report())):
+                return Offer(scores=self._record.counted((yield from judging)))
         aligner = self._aligner = self._aligner or self._start(schedule)
         match order:
             case Begin():
@@ -95,7 +105,8 @@ class Follower:
                 offer = Offer(order.tag)
             case Totals():
                 aligner.apply(order.totals, order.progress, order.missed)
-                trainee.mixer.pass_suspicion = aligner.suspicion
+                trainee.mixer.pass_suspicion = aligner.suspicion or self._record.suspicion
+                aligner.finding = order.finding
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
             case End():
                 handover = aligner.end()
@@ -105,7 +116,24 @@ class Follower:
         if order.wanted and gradients and not aligner.done:
             yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
             offer.addends = aligner.addends(gradients.withheld_loss)
+            self._count(aligner.finding)
+            if offer.addends and (number := aligner.fit_due()) is not None:
+                found = yield from self._measure(gradients, number)
+                self._fit = found and replace(found, visit=number)
+            offer.fit = self._fit
         return replace(offer, done=aligner.done, report=aligner.report())
+
+    def _measure(self, gradients: Gradients, number: int) -> Generator[Any, None, Fit | None]:
+        least_rows = self._bundle.plan.training.least_rows
+        if isinstance(gradients, TaskGradients):
+            return task_fit(gradients, self._trainee.model, least_rows, (number, self._bundle.index))
+        return (yield from gradients.fit(least_rows))
+
+    def _count(self, finding: Finding | None) -> None:
+        mixer = self._trainee.mixer
+        self._record.add(finding)
+        mixer.pass_suspicion = self._record.suspicion or mixer.pass_suspicion
+        write_record(self._bundle, self._record)
 
     def _start(self, schedule: AlignSchedule) -> Aligner:
         plan, trainee = self._bundle.plan, self._trainee
@@ -122,19 +150,6 @@ class Follower:
 
     def _average(self) -> State:
         return StoredState(StateFolder(self._bundle.state_dir).average)
-
-
-class _Pulse:
-    """A hook that shows life. A loop may pickle or copy its model meanwhile, and the copy's does nothing."""
-
-    def __init__(self, report: Callable[[], None] = lambda: None) -> None:
-        self._report = report
-
-    def __call__(self, *_: object) -> None:
-        self._report()
-
-    def __reduce__(self) -> tuple[type["_Pulse"], tuple[()]]:
-        return _Pulse, ()
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

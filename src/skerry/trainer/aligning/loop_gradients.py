@@ -15,21 +15,29 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
+from torch.utils.data import TensorDataset
 
+from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.retention import keeper
+from skerry.learning.whole.task_source import visit_of
 from skerry.tasks.conversion import in_spreads
-from skerry.tasks.objective import Loss
-from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
+from skerry.trainer.aligning.loop_outputs import LoopOutputs
 from skerry.trainer.aligning.loop_rows import WithheldBatches
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.schedules import Schedules
 from skerry.validation.sample import BatchSample
+from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss as SummedLoss
 from skerry.whole.steering import Steering
 
@@ -70,6 +78,8 @@ class LoopGradients:
         self.batches: Iterator[Any] = (keeper.see(loop.model, batch) for batch in training)
         self._losses = LossWatch()
         self._checked: list[list[Any]] = []
+        self.task: Callable[[], Task] | None = None  # which says what the outputs mean
+        self._is_measurable, self._visit = True, 0
         loop.watch.forget_gradients()
 
     @property
@@ -119,6 +129,7 @@ class LoopGradients:
         return {}
 
     def begin_pass(self, steering: Steering, rows: int) -> int:
+        self._visit = visit_of(steering)
         return 0 if self.absence else rows
 
     def backward(self) -> Generator[Any, None, SummedLoss]:
@@ -127,8 +138,30 @@ class LoopGradients:
         is_blind = isinstance(self._withheld, BatchSample)
         return SummedLoss(math.nan if is_blind else step.rows * step.loss / step.batches, step.rows)
 
-    def fit(self, least_rows: int) -> None:
-        """Only the loop knows what it does to a batch before the model gets it."""
+    def fit(self, least_rows: int) -> Generator[Any, None, Fit | None]:
+        """Only the loop knows what it does to a batch before the model gets it, so these rows pass through it too."""
+        if self.absence or not self._is_measurable or not (objective := self._objective).kind:
+            return None
+        batches, rows = [], 0
+        for batch in self.batches:
+            batches.append(copy.deepcopy(batch))
+            if (rows := rows + max(1, rows_in(batch))) >= max(least_rows, ENOUGH_ROWS):
+                break
+        unseen, watch = [] if self.is_sampled else self._steering[:1], LoopOutputs()
+        yield from self._withheld_losses(batches + unseen, watch.watching(self._model))
+        outputs = [each for each, _, _ in watch.of(batches + unseen)]
+        self._is_measurable = bool(outputs) or not all(map(_is_whole, batches + unseen))
+        if not outputs:
+            return None
+        found = fit_of(objective, self._model, batches, least_rows, unseen=next(iter(unseen), None), seen=iter(outputs))
+        return found and replace(found, visit=self._visit)
+
+    @cached_property
+    def _objective(self) -> Objective:
+        with tolerated(), buffers_kept(self._model), random_state_kept():  # the task need not know these batches
+            if self.task:
+                return self.task().objective(self._model, TensorDataset(*self._steering[0]))
+        return Objective(None)
 
     def steering_loss(self) -> Generator[Any, None, SummedLoss]:
         yield from self.drop_gaps(self._steering)

@@ -114,6 +114,7 @@ class GradientSource:
         schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
         shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
         gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
+        gradients.task = partial(site_task, bundle)
         if gradients.absence:
             reporter.problem = reporter.problem or f"it takes no part in aligning: {gradients.absence}"
         return gradients

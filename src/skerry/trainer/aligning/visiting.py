@@ -20,7 +20,6 @@ from skerry.tensors.state import State
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
-from skerry.whole.contradiction import Finding, suspicion
 from skerry.whole.parts import joined, parts_of
 
 Timer = Callable[[float], Callable[[], bool]]
@@ -46,7 +45,6 @@ class Visitor:
         if source:
             self._member = Member(self._replica, source, settings.coding, trainee.rows, training.least_rows)
         self._is_at_last_pass, self._loaded = False, set[int]()
-        self._site, self._mixer, self._findings = bundle.index, trainee.mixer, list[Finding | None]()
 
     def obey(self, errand: Errand, timer: Timer) -> Generator[Any, None, Offer]:
         replica, member = self._replica, self._member
@@ -58,8 +56,6 @@ class Visitor:
                 replica.put((replica.blocks[n], np.frombuffer(each, np.float32)) for n, each in weights.items())
                 self._loaded = loaded | weights.keys()
             case Pass(steering, within_s, size) if member and is_loaded:
-                self._findings.append(steering.left_out.get(self._site))
-                self._mixer.pass_suspicion = suspicion(self._findings)
                 replica.load()
                 if messages := (yield from member.send(steering, self._plan.rows, timer(within_s), size)):
                     self._is_at_last_pass, parts = True, parts_of(replica.blocks, self._plan.settings)

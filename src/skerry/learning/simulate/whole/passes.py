@@ -11,6 +11,7 @@ from torch import Tensor
 
 from skerry.fleet.cells import rotated
 from skerry.formats.visit_messages import Lot
+from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
@@ -39,11 +40,12 @@ def take_passes(
     allowance_bytes: float,
     deaths: Mapping[int, float],
     scores: Callable[[Weights], dict[str, float]],
+    records: Mapping[int, PassRecord],
 ) -> Passed:
     """`allowance_bytes` is what each site may send. `deaths` has the progress at which a site is gone."""
     run, traced = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths), 0
     for cell in cycle(range(len(fleet.setup.cells))):
-        if not run.visit(cell):
+        if not run.visit(cell, records):
             break
         fleet.setup.tell("aligning", run.course.progress)
         if fleet.setup.trial.align.trace and traced < (traced := int(TRACES * run.course.progress)):
@@ -68,7 +70,7 @@ class _Run:
         self._holders: dict[int, tuple[int, int]] = {}  # of each part's state, with its bytes
         self._counts = Counter[str]()
 
-    def visit(self, cell: int) -> bool:
+    def visit(self, cell: int, records: Mapping[int, PassRecord]) -> bool:
         """Returns False once there are no more."""
         plan, ledger = self._plan, self._ledger
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > self.course.progress)
@@ -89,7 +91,8 @@ class _Run:
         self._spared |= spares
         after, readings = rules.begun(plan, before, cell), {site: self._readings[site] for site in senders}
         self.steering = steer(plan.settings, self.steering, readings, before.progress, after.progress - before.progress)
-        self._counts.update(f"left_out_{site}" for site in self.steering.left_out)
+        for site in senders:
+            records[site].add(self.steering.left_out.get(site))
         self._pass(cell, senders, lots)
         self.course = rules.ended(after, senders, plan.visit_s)
         return True
