@@ -36,7 +36,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [rules](rules.md) | Each rule of learning was measured by itself, and two were dropped | Current |
 | [exploding-weights](exploding-weights.md) | The limit on the weights' norm rises with the square of the step count | Current |
 | [one-faulty-site](one-faulty-site.md) | Each site holds its gradients and steps to its peers' | Current |
-| [bad-sites](bad-sites.md) | Whole passes give no share to a site whose rows contradict its cell's | Current |
+| [bad-sites](bad-sites.md) | The passes and the seal give no share to a site whose rows contradict its cell's | Current |
 | [own-scores](own-scores.md) | An absent site can lose what its own model got right | Current |
 | [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Current |
 | [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows, however little it has trained. A lower weight lost | Current |
