@@ -11,7 +11,10 @@ An embedding's `padding_idx` row shipped with values of up to 0.04, from the err
 | The same, and gossip moves nothing that no site has moved | Chosen. Both tests move by exactly 0 |
 
 A greeting has a bit for each tensor and padding row that still has its initial values, at the site and at every site that it has heard of. One site's step wakes it for all.
-Once all have woken, as in most models after one step, the field is empty. Nothing is stored, since the weights show it again after a restart.
+Once all have woken, as in most models after one step, the field is left off. Nothing is stored, since the weights show it again after a restart.
+
+Sending it empty cost two bytes a greeting, and that alone changed the course of a run on a small budget. A fleet of 12 went from 76.4 to 77.0 in its average, and from 84.6 to 84.0 at its end.
+Without those bytes, both scores are as before to the last digit.
 
 The passes keep their layout, so a stored hand-over still fits. Members send no gradient for a resting tensor, and put its values back whenever they load the shared weights.
 A resting layer still takes its share of the bytes, which a frozen one does not.

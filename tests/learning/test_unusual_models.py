@@ -62,7 +62,6 @@ def test_the_padding_of_an_embedding_stays_zero(figures):
     assert figures(build_model, codes)["moved"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused site still judges")
 def test_a_simulated_site_that_is_refused_takes_no_part_in_aligning(figures):
     def watts(site):
         x, y = readings(site)

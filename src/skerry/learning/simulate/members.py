@@ -73,7 +73,7 @@ class Members:
                 else cell[(worker + number) % workers :: workers]
             )
             infos = map(setup.info, own)
-            rows = {info: data for info in infos if setup.training.hides(row_count(data := setup.data(info)))}
+            rows = {info: data for info in infos if setup.admits(info, data := setup.data(info))}
             self._rows |= rows
             members: dict[int, tuple[TaskGradients | CellGradients, int]]
             if trial.align.pooled and rows:
