@@ -19,3 +19,13 @@ All four sites then contributed in both runs, and the average scored R² 99.8, w
 Drawing runs of consecutive rows could mend the first, but not the second. Those two are worse than the exclusion, which says why. `test_a_stream_reaches_training_unspent_and_in_its_order` guards against them.
 
 The first test also found a stream refused that began with 1,500 rows of a stop, since the trial of standardising measured its scales on 1,024 rows only. 26cc66d mended that.
+
+**Better scales would not help.** `experiments/forgetting/ordered_log.py` is the xfail's case at its worst: a log that warms steadily and is read once. These are single runs on four real nodes.
+
+| R² on the whole month | The average | The final model |
+| --- | --- | --- |
+| In the order of time, scaled by its first tenth | 3 | 83 |
+| In that order, standardised beforehand by the whole month | -13 | 45 |
+| Shuffled | 100 | 100 |
+
+The harm is the order: a model ends up fitting the last weather, whatever its scales. Skerry cannot shuffle a stream, for the first two reasons above, and refusing all streams would break those that are shuffled already. It stays a limit.

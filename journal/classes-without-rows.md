@@ -50,3 +50,32 @@ Where no site has gone, the class is still unguarded: taking it as lost would co
 
 Only a seal recorded the weights of sites outside the average. But a cell agrees on each exclusion, so its proposer now adds the weight with which it last met the site, and the manifest lists that under `absent`.
 It is one member's knowledge, so it can be too low. Counting every unreachable site as typical would have let one that never ran cost each later month its gain.
+
+## Made rows reach codes, and sensors far out
+
+The class above was worse off than unguarded. Training took it for a spare output and stopped keeping it, so the average lost it as well. Refusing the correction could not have helped.
+
+Since 511a13d a made row moves a code's encoding, wherever something that came from the inputs without a gradient meets weights or readings (`retention/codes.py`). That replaces the hook on `nn.Embedding`.
+Trying other integers was not built: it finds no code such as 4031, and one out of range ends a GPU's context.
+
+| `months.py "task=coded sites=4 budget=5"`, one run each | The coded class (parent 100): average, final | The other four |
+| --- | --- | --- |
+| Before | 54.0, 52.9 | 93.5, 94.3 |
+| **Shipped** | 100, 100 | 93.5, 94.2 |
+
+The same rig showed a wider hole: a fault that is far out in one sensor. A row's own slope mostly fights its own class, so six short steps zigzag and stop well short. These are recalls on one site, from a parent's 100:
+
+| | A sensor 8 spreads out | 20 | 100 | A table whose usual entries hardly differ |
+| --- | --- | --- | --- | --- |
+| Plain training | 75 | 96 | 96 | 78 |
+| The usual ways alone | 74 | 96 | 96 | 74 |
+| Hardly any bound on the gradient | 72 | 96 | 96 | 74 |
+| 30 steps | 97 | 98 | 99 | 84 |
+| A quarter of the rows in units that sway the parent equally | 69 | 95 | 99 | 100 |
+| A quarter the way that all rows agree on | 99 | 98 | 96 | 86 |
+| That, in steps that double | 99 | 99 | 97 | 100 |
+| **Shipped:** that way, for rows that got nowhere | 100 | 100 | 97 | 100 |
+
+Far enough out a spare output wins too: 58% of the rows got there in a model with embeddings, and all did in a linear one, by sinking the other classes. So a far row counts only if few of its values went far, and its class's own logit rose.
+
+The fallback on 0.7.0's rule stays for what is still not reached: a code that only multiplies, selects or branches, or enters by `einsum`, and a far fault in many values.

@@ -31,6 +31,8 @@ A correction is rounded. Its grid keeps a tensor's extremes, which are not the r
 
 The average must stay the exact average, and the seal needs no trainer. So a constraint that is not convex, such as a unit norm, holds only if a correction ships.
 The scores then carry `constraint_breach`, and `verify` fails the model.
+At first that needed held-out rows, though the check reads none. Now every site makes it on the final model.
+Refusing such a `project` in `plan` was not built: it holds whenever a correction ships, and nothing tells beforehand whether one will.
 
 ## Rare clamps in a step, and steps that are taken back
 

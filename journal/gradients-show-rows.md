@@ -37,4 +37,20 @@ These are single runs of the learning simulator, with that hook added. It had 48
 The rows that show are the rows that teach. Bounding learned no fault at all, and scored 22.9 when the gradient was scaled back to its length. A blur that passes our test still leaves a cosine of 0.83.
 It would also miss a model whose outputs are no single tensor, without a word.
 
-Not tried: sums under masks that cancel, which would hide a member among thirty. Factors do not add up, so a message would take several bits a weight in place of 0.6.
+## Masking the first layers would not do
+
+Sums under masks that cancel would hide a member among thirty. Factors do not add up, so a message would take several bits a weight in place of 0.6. That is affordable only for the few weights that touch raw inputs.
+
+But a deeper layer's gradient shows that row's activations, and its owner has the model, so it can search for the row that gives them. `python -m experiments.whole.deeper_exposure` does that in 300 steps of Adam, for a block of 128 by 256 weights.
+It has one guess for each of 20 messages, so it understates. Each message is a member's sixth, and is mixed with the error that it carries. Other rows reach 0.43 to 0.69.
+
+| Accuracy | Rows | Layer 1 | Layer 2 | Layer 3 | Layer 4 | The outputs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 99% | 48 | 75%, 0.99 | **75%**, 1.00 | **70%**, 0.99 | 20%, 0.82 | 0%, 0.50 |
+| 99% | 256 | 10%, 0.81 | **25%**, 0.85 | 0%, 0.79 | 0%, 0.49 | 0%, 0.59 |
+| 90% | 48 | 0%, 0.80 | **10%**, 0.76 | 0%, 0.64 | 0%, 0.42 | 0%, 0.46 |
+| 99% | An exact sum of 4 members' 48 | 40%, 0.89 | 40%, 0.93 | 30%, 0.78 | 5%, 0.52 | 0%, 0.45 |
+| 99% | Of 30 members' | 0%, 0.77 | 0%, 0.71 | 0%, 0.60 | 0%, 0.54 | 0%, 0.50 |
+
+So the carried error hides nothing, small groups hide little, and the second and third layers show a row as well as the first. Only a whole cell's sum of nearly every layer would do.
+That costs most of the passes, and the owner could no longer bound [one faulty site](one-faulty-site.md), since it needs each member's length. Nothing was built.

@@ -23,6 +23,7 @@ from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.traits import traits_of
 from skerry.storage.records import Record
+from skerry.tasks import projection
 from skerry.tasks.conversion import convert
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
@@ -110,11 +111,15 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
         not (task.has_site_heldout and _is_too_small(bundle))
         and (rows := task.site_heldout(site_info(bundle))) is not None
     ):
-        model = _as_trained(bundle, task)
-        load_state(model, read_state(bundle.final_path))
-        scores = score(task, model, rows) | ({BREACH: breach} if breach else {})
-        scores = _shareable(scores, task, bundle.plan.training.least_rows)
+        scores = _shareable(score(task, _final(bundle, task), rows), task, bundle.plan.training.least_rows)
+    if share := breach or (task.project and projection.breach(_final(bundle, task))):
+        scores = (scores or {"rows": 0}) | {BREACH: share}
     Record(folder.score, bundle.stamp).write(scores or {})
+
+
+def _final(bundle: Bundle, task: Task) -> nn.Module:
+    load_state(model := _as_trained(bundle, task), read_state(bundle.final_path))
+    return model
 
 
 def _as_trained(bundle: Bundle, task: Task) -> nn.Module:

@@ -13,7 +13,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SITES_DIR, file_digest
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.plan import Plan
-from skerry.formats.score import Scores, pooled_scores
+from skerry.formats.score import BREACH, Scores, pooled_scores
 from skerry.tensors.files import read_state
 from skerry.tensors.state import tensors_digest
 from skerry.verify import promises, record
@@ -62,6 +62,8 @@ def _verdict(
     manifest, reports, chosen = model.manifest, list(snapshots), plan.training.metric if plan else None
     withheld = withheld_scores(plan, manifest, reports) if plan else manifest.withheld
     card = scorecard_of(plan, manifest, reports) if plan else manifest.scorecard
+    if breaches := [each.score[BREACH] for each in reports if each and each.score and BREACH in each.score]:
+        heldout = (heldout or {}) | {BREACH: max(breaches)}
     use = use_checks(
         manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card, sealed=manifest.scorecard
     )
