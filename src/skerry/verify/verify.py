@@ -63,7 +63,7 @@ def _verdict(
     withheld = withheld_scores(plan, manifest, reports) if plan else manifest.withheld
     card = scorecard_of(plan, manifest, reports) if plan else manifest.scorecard
     if breaches := [each.score[BREACH] for each in reports if each and each.score and BREACH in each.score]:
-        heldout = (heldout or {}) | {BREACH: max(breaches)}
+        heldout = {**(heldout or {}), BREACH: max(breaches)}
     use = use_checks(
         manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card, sealed=manifest.scorecard
     )
