@@ -12,7 +12,7 @@ only with made-up sites, links and settings.
 | The plan itself, not a `Trial` of like settings | A `Trial` has no roster, links, `align_time` or `target_range`. Each new key would have had to be added twice |
 | Updates of several batches, as `planning.compute` gives them | The simulator took one batch a step. A large site would have seen a small part of its rows |
 | A random share of every site's rows, in their order | One share keeps the sites' weights. Every nth row would beat with a log in which turbines or hours take turns. Streaming all rows would save no memory in the baseline, which holds about 100 bytes of indexes for each, and trains a whole epoch at least |
-| If the sites' models do not fit, only some sites train, and all take the passes | Training holds about six models a site, and the passes one. The final score hangs on the passes: `gearbox` ends at 97.0 after 64 local steps, and at 96.8 on real nodes after 1,300. Fewer sites throughout would change the kind of passes |
+| If the sites' models do not fit, only some sites train, and all take the passes | Training holds about six models a site, and the passes one. The final score hangs on the passes: `gearbox` ends at 97.0 after 64 local steps, and at 96.8 on real nodes after 1,300. With few passes it does not: `tiny` at 12 sites and 30 passes fell from 76.4 to 72.1 when 6 trained, so at least 32 do. Fewer sites throughout would change the kind of passes |
 | A refusal, and no narrower model | Nothing can narrow an arbitrary model, and its gap would be another model's |
 | Limits come from planning again with twice the bytes, and twice the time | That takes a second. Simulating both would take three times as long, and `--budget` does it on request. So a limit says what more would buy, and claims no score |
 | The baseline runs in a process beside the simulation | It ends on two to four threads, so after the simulation it would leave most cores idle for its whole time |

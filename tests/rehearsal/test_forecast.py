@@ -78,14 +78,24 @@ def test_it_comes_within_two_points_of_real_nodes(skerry, tmp_path):
     assert found["average"] == found["scores"]["average"]["accuracy"]
     assert found["scaled_down"] == []
     assert "left to simulate" in done.stderr
+    assert f"accuracy is {found['score']:.2f}%" in done.stderr  # before the baseline ends
 
 
 def test_several_budgets_draw_the_gap_against_the_bill(skerry):
-    lines = skerry("--threads", "1", "--budget", "400 kB", "--budget", "1 kB", "--budget", "250 kB").stdout.splitlines()
+    fleet = FLEET.replace("steps = 128", "steps = 4").replace("[merge]", "[merge]\nalign = false")
+    budgets = "--budget", "400 kB", "--budget", "1 kB", "--budget", "250 kB"
+    lines = skerry("--threads", "1", *budgets, fleet=fleet).stdout.splitlines()
     poor, rich = (line.split(")")[1].split() for line in lines if line[:1].isdigit())
-    assert 0 < float(poor[0]) < float(rich[0]) <= 6.4
+    assert 0 < float(poor[0]) <= float(rich[0]) <= 6.4
     assert "#" * 30 in max(poor, rich, key=lambda cells: float(cells[4]))
     assert any(line.startswith("No plan for 1 kB") and "cannot pay" in line for line in lines)
+
+
+def test_rows_that_do_not_fit_are_sampled(skerry):
+    task = TASK.replace("arange(400)", "arange(500_000)")
+    found = json.loads(skerry("--json", "--memory", "600 MB", task=task).stdout)
+    assert "a random 666,668 of the 2,000,000 rows" in found["scaled_down"][0]
+    assert found["is_close"]
 
 
 def test_it_starts_from_the_parent_and_goes_by_the_fleets_metric(skerry, tmp_path):

@@ -17,6 +17,7 @@ from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes
 from skerry.formats.score import IN_POINTS, Metric, shown
+from skerry.verify.promises import most_gap
 
 if TYPE_CHECKING:
     from skerry.rehearsal.forecast.run import Forecast, Outcome
@@ -121,7 +122,8 @@ def _print_scores(forecast: "Forecast", outcome: "Outcome") -> None:
 
 
 def _draw_gaps(forecast: "Forecast", outcomes: list["Outcome"]) -> None:
-    metric, widest = forecast.metric, max(0.0, *(each.gap or 0 for each in outcomes))
+    metric = forecast.metric
+    widest = max(most_gap(metric, outcomes[0].baseline or 0), *(each.gap or 0 for each in outcomes))
     click.echo(f"{metric.label} of {forecast.sites:,} sites. Centralized: {metric.format(outcomes[0].baseline, 2)}.\n")
     rows = [
         (

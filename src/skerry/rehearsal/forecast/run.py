@@ -99,7 +99,11 @@ def make_forecast(fleet: Fleet, fleet_sites: int, budgets: Sequence[Budget], mea
     pooled = partial(_baseline, fleet, cores, device.name, row_share(census, machine), steps)
     with Job(pooled, has_gpu=True) as job, status_line(screen) as show:
         countdown = Countdown({_name(each, at): s for each in sizings for at, s in each.stages_s.items()}, show)
-        figures = [_simulate(sizing, countdown) for sizing in sizings]
+        figures = []
+        for sizing in sizings:
+            figures.append(_simulate(sizing, countdown))
+            reached = metric.format(metric.of(figures[-1]), 2) or "not finite"
+            screen.print(f"On {format_bytes(billed_budget_bytes(sizing.plan))}, {metric.words} is {reached}.")
         while not job.has_ended(within_s=1):
             show(f"The baseline trains until it stops gaining, and has taken {steps.value:,} steps")
         baseline = job.result()

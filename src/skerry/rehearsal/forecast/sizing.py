@@ -102,7 +102,7 @@ class Sizing:
         if self._trained < len(plan.sites):
             yield (
                 f"To fit in memory, {self._trained:,} of the {len(plan.sites):,} sites train and are averaged, so the "
-                f"average may differ.{' All sites take the passes.' * bool(plan.align)}"
+                f"real fleet may score higher.{' All sites take the passes.' * bool(plan.align)}"
             )
         if (share := self._rows_drawn / sum(rows_drawn(plan, rows, 0.0) for rows in self.census.rows)) < 0.99:
             yield f"Sites train on {100 * share:.2g}% of the batches that they would, so the average may score lower."
