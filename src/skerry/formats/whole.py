@@ -47,6 +47,8 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     balanced_decay: Annotated[float, Meta(ge=0)] = 2.0  # in their place, where rare classes are drawn more often
     harm: Positive = 0.5  # an early rise of the loss by this share takes the passes back to the average
     caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates
+    has_parent: bool = False
+    parents_share: Annotated[float, Meta(gt=0, le=1)] = 1 / 3  # of the rates and the decay with one, and its `caution`
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):

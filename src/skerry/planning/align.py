@@ -181,7 +181,7 @@ def _schedule_visits(
         return None
     expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
     duration_s = min(most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
-    visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request.split.visit_rows)
+    visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request)
     visits = msgspec.structs.replace(visits, result_bytes=result_bytes)
     size, pass_bytes = _sized(0, costs, 1)  # of the closing passes, of which there are none
     return AlignSchedule(

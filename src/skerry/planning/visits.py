@@ -5,12 +5,11 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import VisitPlan
-from skerry.formats.whole import WholeSettings
+from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.planning.costs import Costs
+from skerry.planning.request import PlanRequest
 
 
 class Payloads(NamedTuple):
@@ -83,7 +82,7 @@ class VisitCosts:
         waiting_s = ROUND_TRIPS * self.costs.round_trip_s + CODING_S_A_VALUE * self._values + work_s
         return self._billed(busiest_bytes) / self.costs.rate_bytes_s + waiting_s
 
-    def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, rows: int) -> VisitPlan:
+    def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, request: PlanRequest) -> VisitPlan:
         """`work_s` is a guess at a gradient's time. A slower machine may take a share of the time that is spare."""
         visit_s = self.duration_s(work_s)
         spare_s = max(0.0, duration_s / (laps * self.costs.cells) - visit_s)
@@ -98,8 +97,8 @@ class VisitCosts:
             visit_s=visit_s,
             gradient_s=work_s + min(spare_s / 4, max(1.0, visit_s / 2)),
             duration_s=duration_s,
-            rows=rows,
-            settings=replace(WholeSettings(), side=self.side),
+            rows=request.split.visit_rows,
+            settings=WholeSettings(self.side, pace=PaceSettings(has_parent=request.parent is not None)),
         )
 
     def _billed(self, payload_bytes: float) -> int:

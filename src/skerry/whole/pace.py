@@ -96,8 +96,9 @@ class Attempt(Struct, frozen=True, array_like=True):
         """`decay` is for all visits together. It follows the rate."""
         if self.number and self.visits < RETREAT_VISITS:
             return Pace(0.0, retreats=True)
-        done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(settings.caution, self.number)
-        rate = max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
+        first, caution = (settings.parents_share,) * 2 if settings.has_parent else (1.0, settings.caution)
+        done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(caution, self.number)
+        rate = first * max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
         return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
 
