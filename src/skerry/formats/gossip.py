@@ -13,3 +13,4 @@ class GossipPlan(Struct, frozen=True):
     round_bytes: int = 0  # the payload that a site sends in one round, on average
     turn_bytes: int = 0  # no single turn is larger
     core_values: int | UnsetType = UNSET  # the most weights that wide layers train together; all, if 0 or absent
+    least_width: int | UnsetType = UNSET  # the units that a layer keeps in that core, if fewer than usual

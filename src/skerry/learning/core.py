@@ -19,10 +19,10 @@ from skerry.tasks.model import layout_of
 class Core:
     """The plan's core. A model that no plan has sized keeps what `most_values` weights allow, and with None, all."""
 
-    def __init__(self, model: nn.Module, most_values: int | None = None) -> None:
+    def __init__(self, model: nn.Module, most_values: int | None = None, least_width: int | None = None) -> None:
         layout = layout_of(model)
         if most_values and not any(spec.core for spec in layout.tensors):
-            layout = with_core(layout, most_values)
+            layout = with_core(layout, most_values, least_width)
         tensors = model.state_dict(keep_vars=True)
         cut = [spec for spec in layout.tensors if spec.trainable and most_values]
         self._corners = {tensors[s.name]: (slice(s.core[0]), slice(s.core[1])) for s in cut if s.core}

@@ -26,7 +26,7 @@ from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.provision import as_salvage, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
-from skerry.planning.core import with_core
+from skerry.planning.core import with_core_of
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
 from skerry.planning.planner import plan_for
@@ -110,7 +110,7 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
     plan = stuck.plan
     structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
     core_values = plan.gossip.core_values or None
-    is_planned = with_core(plan.layout, core_values) == plan.layout  # early releases left the core to each site
+    is_planned = with_core_of(plan.layout, plan.gossip) == plan.layout  # early releases left the core to each site
     return dataclasses.replace(
         stuck.request,
         name=name,
@@ -122,6 +122,7 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
         gossip_method="none",
         gossip_bytes=None,
         trained_core_values=core_values if is_planned and any(spec.core for spec in plan.layout.tensors) else None,
+        split=dataclasses.replace(stuck.request.split, least_width=plan.gossip.least_width or None),
         align=plan.align is not None,
         turns="auto" if stuck.request.turns == "whole" else stuck.request.turns,  # what is left may not allow them
         align_s=plan.align.duration_s if plan.align else None,

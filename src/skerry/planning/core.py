@@ -4,6 +4,7 @@ import bisect
 
 from msgspec.structs import replace
 
+from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.structure import Cut
 
@@ -11,7 +12,11 @@ LEAST_WIDTH = 128
 LEAST_COLUMNS = 32  # of an embedding table
 
 
-def with_core(layout: Layout, most_values: int | None) -> Layout:
+def with_core_of(layout: Layout, gossip: GossipPlan) -> Layout:
+    return with_core(layout, gossip.core_values or None, gossip.least_width or None)
+
+
+def with_core(layout: Layout, most_values: int | None, least_width: int | None = None) -> Layout:
     """The layers that can be cut keep as many units as `most_values` weights allow. None keeps the whole model."""
     layout = replace(layout, tensors=tuple(replace(spec, core=None) for spec in layout.tensors))
     if not most_values or layout.structure is None:
@@ -22,14 +27,15 @@ def with_core(layout: Layout, most_values: int | None) -> Layout:
     cores = [replace(table, core=(table.shape[0], columns)) for table in tables if table.shape[1] > columns]
     left_values = max(most_values // 2, most_values - sum(table.moving for table in cores))
 
+    least_width = least_width or LEAST_WIDTH
     cuts = [(specs[cut.weight], cut) for cut in layout.structure.cuts if not cut.table]
-    cuts = [(spec, cut) for spec, cut in cuts if _narrowed(spec, cut, LEAST_WIDTH).core]
+    cuts = [(spec, cut) for spec, cut in cuts if _narrowed(spec, cut, least_width).core]
 
     def is_too_wide(width: int) -> bool:
         return sum(_narrowed(spec, cut, width).moving for spec, cut in cuts) > left_values
 
-    wider = range(LEAST_WIDTH + 1, max((spec.shape[0] for spec, _ in cuts), default=0) + 1)
-    width = LEAST_WIDTH + bisect.bisect_left(wider, True, key=is_too_wide)
+    wider = range(least_width + 1, max((spec.shape[0] for spec, _ in cuts), default=0) + 1)
+    width = least_width + bisect.bisect_left(wider, True, key=is_too_wide)
     corners = {spec.name: spec.core for spec in (*cores, *(_narrowed(spec, cut, width) for spec, cut in cuts))}
     corners |= {specs[copy].name: corners.get(specs[original].name) for copy, original in layout.structure.copies}
     return replace(layout, tensors=tuple(replace(spec, core=corners.get(spec.name)) for spec in layout.tensors))

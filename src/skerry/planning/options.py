@@ -90,12 +90,13 @@ class Options:
         option = self._at(bits, core_values, aligning)
         if not (option.plan.gossip.rounds or self._request.trained_core_values):
             return self._at(bits, 0, aligning)
-        gossip = msgspec.structs.replace(option.plan.gossip, core_values=core_values)
+        least_width = self._request.split.least_width or msgspec.UNSET
+        gossip = msgspec.structs.replace(option.plan.gossip, core_values=core_values, least_width=least_width)
         return replace(option, plan=msgspec.structs.replace(option.plan, gossip=gossip))
 
     def _at(self, bits: float | None, core_values: int, aligning: bool) -> Option:
         request, costs = self._request, self._costs
-        layout = with_core(request.layout, core_values or None)
+        layout = with_core(request.layout, core_values or None, request.split.least_width)
         sizes = Sizes(layout, bits, self._pieces)
         budget = self._budget(sizes, aligning)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)

@@ -3,7 +3,6 @@
 import bisect
 import dataclasses
 import math
-from contextlib import suppress
 
 import msgspec
 
@@ -16,14 +15,12 @@ from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.billing import sendable_bytes, with_billing
 from skerry.planning.buffers import check_buffers_fit
+from skerry.planning.choice import chosen
 from skerry.planning.compute import plan_updates
-from skerry.planning.core import with_core
+from skerry.planning.core import with_core_of
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
-ENOUGH_VISITS, ENOUGH_VISITS_IF_LARGE = 300, 200  # for "auto" to choose them: see journal/planning-visits.md
-FEWEST_VISITED, LARGE_SITES, LARGE_VALUES = 128, 512, 500_000
-FROZEN_SHARE = 0.1  # of a model's values. Less is taken for buffers
 LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
 LEAST_ROUNDS = 16  # and of gossip's rounds
 LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
@@ -38,23 +35,7 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
 
 
 def plan_for(request: PlanRequest) -> Plan:
-    """The same bytes buy several times as many sketched passes, which win where whole ones would be few."""
-    if request.turns == "auto" and _may_suit_visits(request):
-        enough = ENOUGH_VISITS_IF_LARGE if len(request.sites) >= LARGE_SITES else ENOUGH_VISITS
-        with suppress(BadInput):
-            plan = _plan_as_asked(dataclasses.replace(request, turns="whole"))
-            if plan.align and plan.align.passes(len(plan.cells)) >= enough:
-                return plan
-    return _plan_as_asked(request)
-
-
-def _may_suit_visits(request: PlanRequest) -> bool:
-    """Sketched passes keep what a parent or a frozen backbone knows, and win on small models and with BatchNorm."""
-    layout, trained = request.layout, request.layout.plain.trained
-    has_good_start = request.parent or trained < (1 - FROZEN_SHARE) * layout.size
-    has_statistics = any(tensor.name.endswith("running_var") for tensor in layout.tensors)
-    is_large = len(request.sites) >= FEWEST_VISITED and trained >= LARGE_VALUES
-    return is_large and not (has_good_start or has_statistics)
+    return chosen(request, _plan_as_asked)
 
 
 def _plan_as_asked(request: PlanRequest) -> Plan:
@@ -66,7 +47,7 @@ def _plan_as_asked(request: PlanRequest) -> Plan:
         raise BadInput(f'merge.turns: {_whole_problem(request)}, or set turns = "auto"')
     check_buffers_fit(request.layout, option.plan.gossip)
     plan = msgspec.structs.replace(
-        with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
+        with_billing(option.plan, request), layout=with_core_of(request.layout, option.plan.gossip)
     )
     updates = None if request.steps else plan_updates(plan.gossip, plan.cutoff_s)
     training = msgspec.structs.replace(

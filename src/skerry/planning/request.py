@@ -21,6 +21,7 @@ class Split:
     """How the bytes for learning are divided. Every run uses these defaults; see journal/budget-split.md."""
 
     gossip_share: float = 0.4  # of what gossip and aligning have together, once the commit and reserves are paid for
+    least_width: int | None = None  # of a layer in the core, if not the usual
     passes: int = 256  # that a site takes part in, or up to half as many again with turns
     usual_models: float = 1.8  # past this allowance, passes grow in number as they grow in size
     width: int = 1  # the fewest cells in a turn

@@ -108,7 +108,7 @@ class Mixer:
         everyones: list[SharedStatistic] = [self._buffers, *filter(None, [census_of(model)])]
         self._statistics[:0] = everyones  # first, since a peer with its own loop has none of the others
         self.scales = FleetScales(model, gossip)
-        self.core = Core(model, gossip.core_values or None)
+        self.core = Core(model, gossip.core_values or None, gossip.least_width or None)
         self.core.confine(optimizer)
         self._resting = RestingInGossip(model)
         self._blocks = blocks_of(model, self.core, self._resting.kept) if gossip.rounds else []

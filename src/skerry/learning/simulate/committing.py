@@ -5,7 +5,7 @@ from torch import Tensor
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
-from skerry.planning.core import with_core
+from skerry.planning.core import with_core_of
 from skerry.tasks.model import layout_of, state_of, to_torch
 from skerry.tensors.codec import Codec
 from skerry.tensors.sizes import Sizes
@@ -21,7 +21,7 @@ def commit(fleet: Fleet, bits: float) -> dict[str, Tensor]:
 
 def _codec(setup: Setup, bits: float) -> Codec:
     layout = layout_of(setup.initial)
-    sizes = Sizes(with_core(layout, setup.gossip.core_values or None), bits, pieces=1)
+    sizes = Sizes(with_core_of(layout, setup.gossip), bits, pieces=1)
     return Codec(layout, bits, pieces=1, limit_bytes=sizes.contribution_bytes)
 
 
