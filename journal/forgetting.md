@@ -169,7 +169,8 @@ The short rig here has one parent and three pairs of absent classes. The embeddi
 | **Shipped:** that, and twice the weight | +4.3, -1 | 73.7, 67.4 | 94.4 | 91.1, 90.4; 88.2; 89.5 |
 | The weak start, a bound of 1, three times the weight | | | | 91.7, 91.0; 87.9; 89.0 |
 
-The other workloads now give 95, 98, 91 (`faults`); 94, 93, 90 (`turbine`); and 77, 77, 71 (`gearbox`). The constants were chosen on these runs, and no fresh parent has been tried since.
+The other workloads now give 95, 98, 91 (`faults`); 94, 93, 90 (`turbine`); and 77, 77, 71 (`gearbox`). The constants were chosen on these runs.
+On a fresh parent and four other pairs, absent classes went from 0.0 to +3.1, the worst from -10 to -8, old ones from 74.9 to 74.4, and the new one from 68.7 to 66.5. With their rows still there, that worst class lost 6, and the others had 78.9 and 74.5.
 
 What gained nothing off that line, with the weak start, in `vibration`: 16 short steps to make a row (89.3, 88.9; 88.3), each made row used once (91.1, 88.2; 88.2), and a lift of 2 (89.3, 88.6; 88.6).
 Taking out of the added gradient what opposes the task's gave the embeddings' new class 0.4, and cost the absent ones 0.7.
