@@ -15,7 +15,7 @@ import numpy as np
 import torch
 from msgspec import Meta, Struct
 from msgspec.msgpack import encode
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from torch import nn
 
 from skerry.formats.gossip import GossipPlan
@@ -62,7 +62,11 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
     own_scores: OwnScores | None = None  # for the seal, like `classes`
-    resting: bytes = b""
+    resting: bytes = b""  # the last, since it is mostly empty and then left off
+
+
+def _encoded(greeting: Greeting) -> bytes:
+    return encode(greeting if greeting.resting else astuple(greeting)[:-1])
 
 
 class Tally(Struct):
@@ -213,7 +217,7 @@ class Mixer:
         declines = not self._compare(peer) or self.behind or self.scales.holds_back
         if peer.part is not None:  # which goes before the site's own rounds, as long as its meter allows
             body = self._charge(self._model_parts.give(peer.part)) if peer_lags and not declines else b""
-            yield encode(replace(self._greeting(), body=body, scales=scales))
+            yield _encoded(replace(self._greeting(), body=body, scales=scales))
         elif declines or peer_lags or not peer.body or self._left_bytes() < self._plan.round_bytes:
             yield self._send(self._greeting(), scales=scales)
         else:
@@ -267,7 +271,7 @@ class Mixer:
                 heard = yield self._charge(turns.send(heard))
 
     def _fetch_part(self, part: int) -> Turns:
-        peer = self._meet((yield encode(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
+        peer = self._meet((yield _encoded(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
         longest = LONGEST_CATCH_UP * self._drift.own_length()
         if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
             self._tally.has_fetched = True
@@ -319,7 +323,7 @@ class Mixer:
         return 0.0 if self.scales.refusal else self._catch_up.age
 
     def _send(self, greeting: Greeting, body: bytes = b"", scales: bytes = b"") -> bytes:
-        return self._charge(encode(replace(greeting, body=body, scales=scales)))
+        return self._charge(_encoded(replace(greeting, body=body, scales=scales)))
 
     def _meet(self, turn: bytes, is_answer: bool = False) -> Greeting:
         """For a site that has never trained and has no trainer now, its daemon answers with its bare number."""
