@@ -61,7 +61,9 @@ class Members:
         load_tensors(model, averaged)
         keep_parent(setup, model)
         self._average, initial = state_of(model), state_of(setup.initial)
-        self.shared = shared = SharedModel(plan, model, self._average, initial, trial.seed, sites=trial.sites)
+        self.shared = shared = SharedModel(
+            plan, model, self._average, initial, trial.seed, sites=trial.sites, pretrained=bool(trial.init_from)
+        )
         new_aligner = partial(Aligner, plan, model, self._average, initial, seed=0, shared=shared)
         self._deaths, workers = deaths_of(trial, random.Random(trial.seed)), min(trial.workers, trial.sites)
         self._members: list[Member] = []

@@ -177,7 +177,8 @@ class Setup:
         if self.real:
             return self.align.visits
         planned, settings = self.align.visits, self.trial.whole.settings
-        return replace(planned, settings=replace(settings, side=min(settings.side, planned.settings.side)))
+        pace = replace(settings.pace, has_parent=planned.settings.pace.has_parent)
+        return replace(planned, settings=replace(settings, side=min(settings.side, planned.settings.side), pace=pace))
 
     @property
     def training_digest(self) -> str:
@@ -216,6 +217,7 @@ def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
         sites=(site,) * trial.sites,
         layout=layout,
         initial_digest="",
+        parent=trial.init_from or None,
         duration_s=3600 * trial.hours,
         round_trip_s=ROUND_TRIP_S,
         steps=trial.planned_steps or trial.steps,
