@@ -10,11 +10,14 @@ from pathlib import Path
 
 import numpy as np
 
+from skerry.verify.verify import verify
+from tests.report.test_page import Page
+
 PAGE = Path(__file__).parents[2] / "docs" / "scada.md"
 READINGS = 2000
 
 
-def write_exports(folder, head, seed, mean_wind, mean_air):
+def write_exports(folder, head, month, seed, mean_wind, mean_air):
     """Two turbines, in two files. The oil follows the air and the load with a lag, and the sensor adds 0.5 °C."""
     rng, lines = np.random.default_rng(seed), []
     winds, oils = np.full(2, mean_wind), np.full(2, 45.0)
@@ -23,27 +26,41 @@ def write_exports(folder, head, seed, mean_wind, mean_air):
         air = mean_air + 4 * np.sin(tick / 23)
         powers = 3000 * np.clip(winds / 12, 0, 1) ** 3
         oils += (30 + 0.8 * air + powers / 120 - oils) / 4
-        time = f"{datetime(2026, 3, 1, tzinfo=UTC) + timedelta(minutes=10 * tick):%Y-%m-%d %H:%M}"
+        time = f"{datetime(2026, month, 1, tzinfo=UTC) + timedelta(minutes=10 * tick):%Y-%m-%d %H:%M}"
         for turbine, (wind, power, oil) in enumerate(zip(winds, powers, oils + rng.normal(0, 0.5, 2), strict=True)):
             power_text = "" if rng.random() < 0.01 else f"{power:.0f}"
             lines.append(
                 f"{time},WTG0{turbine},{wind:.1f},{power_text},{min(1600, 180 * wind):.0f},{air:.1f},{oil:.1f}\n"
             )
-    folder.mkdir(parents=True)
-    (folder / "old.csv.gz").write_bytes(gzip.compress("".join(head + lines[:READINGS]).encode()))
-    (folder / "latest.csv").write_text("".join(head + lines[READINGS:]), "utf-8")
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / f"early-{month}.csv.gz").write_bytes(gzip.compress("".join(head + lines[:READINGS]).encode()))
+    (folder / f"late-{month}.csv").write_text("".join(head + lines[READINGS:]), "utf-8")
 
 
-def test_the_page_leads_to_a_verified_model_of_raw_readings(tmp_path, monkeypatch):
+def test_the_page_leads_to_a_model_of_raw_readings_that_is_signed_off_in_the_second_month(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     monkeypatch.setenv("OMP_NUM_THREADS", "1")
-    export, roster, task, fleet, commands, use = re.findall(r"```\w+\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
-    for name, text in {"sites.csv": roster, "task.py": task, "fleet.toml": fleet, "use.py": use}.items():
+    blocks = re.findall(r"```\w+\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
+    export, roster, task, fleet, march, parent, april, use = blocks
+    for name, text in {"sites.csv": roster, "task.py": task, "use.py": use}.items():
         (tmp_path / name).write_text(text, "utf-8")
-    for index, line in enumerate(roster.splitlines()[1:]):
-        write_exports(tmp_path / line.split(",")[1], export.splitlines(True)[:3], index, 6.0 + index, 18.0 - 5 * index)
 
-    for command in [*(["-m", *shlex.split(line)] for line in commands.splitlines()), ["use.py"]]:
+    def run(*command):
         done = subprocess.run([sys.executable, *command], cwd=tmp_path, capture_output=True, text=True, check=False)
         assert done.returncode == 0, done.stdout + done.stderr
-    assert float(re.search(r"off by ([\d.]+)", done.stdout)[1]) < 1.0  # the sensor alone is off by 0.4, a constant by 3
+        return done.stdout
+
+    for month, text, commands in ((3, fleet, march), (4, fleet.replace('"march"', '"april"') + parent, april)):
+        (tmp_path / "fleet.toml").write_text(text, "utf-8")
+        for index, line in enumerate(roster.splitlines()[1:]):
+            folder, head = tmp_path / line.split(",")[1], export.splitlines(True)[:3]
+            write_exports(folder, head, month, 4 * (month - 3) + index, 6.0 + index, 6.0 + 4 * month - 5 * index)
+        for line in commands.splitlines():
+            run("-m", *shlex.split(line))
+    assert float(re.search(r"off by ([\d.]+)", run("use.py"))[1]) < 1.0  # the sensor is off by 0.4, a constant by 3
+    verdict = verify(tmp_path / "april")
+    assert [each.status for each in verdict.use] == ["passed"] * 2 and not verdict.unjudged
+    assert [0.4 < each.low < each.final < each.high < 1.5 and each.parent < 3 for each in verdict.scorecard.sites] == [
+        True
+    ] * 4
+    assert "The sites" in Page(tmp_path / "april").plots

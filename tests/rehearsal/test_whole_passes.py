@@ -31,4 +31,7 @@ def test_the_fleet_learns_while_a_member_restarts_and_an_owner_is_wiped(tmp_path
     assert run.process.returncode == 0, run.process.stderr
     assert run.summary["contributors"] == SITES and not failed(run.out)
     assert run.summary["score"]["accuracy"] > run.summary["average_score"]["accuracy"] + 15
+    card = run.summary["scorecard"]
+    assert card["classes"] and all(each["false_alarms"] and each["pr_auc"] for each in card["classes"])
+    assert sum(each["pr_auc"]["final"] - each["pr_auc"]["average"] for each in card["classes"]) > 0
     assert not any(StateFolder(site.folder / "state").views.exists() for site in run.record.sites)
