@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two months of four sites at 6bc444d, read as a user would, gave lines such as `1: 77.0% (334 rows)`. What was missing:
+A run of four sites at 6bc444d gave lines such as `1: 77.0% (334 rows)`. What was missing:
 
 - No interval, no false alarms, no PR-AUC, and no names of classes. The report did not plot it.
 - `verify` said nothing of a fall that was too small to fail the model, nor of one site that was much worse.
@@ -14,11 +14,19 @@ Two months of four sites at 6bc444d, read as a user would, gave lines such as `1
 
 | Option | For | Against |
 | --- | --- | --- |
-| Histograms in the seal's sums (not built) | In the manifest, from all sites that judged | Each relay sends them for each candidate and proposer. 1,500 classes take 74 kB a site, and the seal has little to spare on a small budget. A report could stall a decision |
+| Histograms in the seal's sums (not built) | In the manifest, from all sites that judged | Each relay sends them for each candidate and proposer. 1,500 classes take 34 to 144 kB a site, and the seal has little to spare on a small budget. A report could stall a decision |
 | Each site sends them with its summary (chosen) | No byte in the seal, and no change to a plan. Late sites count. Any subset of sites can be pooled | Sites that are away at `fetch` are missing until the next one |
 
 The seal's line stays for a site that has not reported, and for a class of which such sites have most rows. The seal's verdict on the parent also still holds.
 The bytes are capped at three quarters of the observer's allowance, which the planner already holds back. `status` does not get them.
+
+| Classes | Rows | kB at 128 bins | With sums of 8 bits | At 64 bins | At 32 | Counts alone |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 | 8,192 | 8.2 | 7.6 | 4.4 | 2.6 | 0.4 |
+| 1,500 | 2,048 | 92 | 88 | 53 | 34 | 5.7 |
+| 1,500 | 16,384 | 144 | 124 | 74 | 45 | 9.8 |
+
+The report of 600 sites and 1,500 classes takes 40 s of one core, and has 2.9 MB.
 
 A loop's withheld rows exist only while it runs. So evidence is made while the seal judges, and is kept for each candidate's digest and for the average.
 
@@ -36,6 +44,11 @@ Withheld rows can hold six times a fault's share (55 of 2,141 rows, for 0.4%), s
 
 Pooled lines and a named suspect seemed enough. In the third month one site of four logged each state as the next, and the pooled recall of gear faults read 15%, against about 80% a month before.
 That is true of the rows and useless to an engineer, and it can hide a class that is really lost. So the classes are pooled a second time without the suspects.
+
+## A refusal in the second month
+
+The first try of a second month never began: one site found that its plain model could not be standardised. A parent's scales are kept, so its gradient differed from the one by hand,
+and a trial of trained weights then scored 63 against 56 by chance. The gradients are now also compared with scales measured afresh, which settles it without a trial.
 
 ## What is listed
 

@@ -45,3 +45,8 @@ def test_the_model_comes_once_most_sites_have_it_and_the_scores_afterwards(tmp_p
     fetched = asyncio.run(fetch.fetch(bundle, tmp_path / "out", audit=0, wait=True, progress=None))
     assert downloads == [(2, 3)]
     assert [each.score for each in fetched.summaries.values()] == [1] * 4
+
+    earlier = {names[0]: Summary(Status("d"), None, b"counts")}
+    monkeypatch.setattr(fetch.FetchedFolder, "summaries", lambda _: earlier)
+    again = asyncio.run(fetch.fetch(bundle, tmp_path / "out", audit=0, wait=True, progress=None))
+    assert again.summaries[names[0]] == Summary(Status("d"), 1, b"counts")  # which a site may send only once

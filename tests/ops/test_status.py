@@ -1,7 +1,9 @@
 import subprocess
 import sys
 
-from skerry.daemon.inspection import STATUS, answer_inspection, read_answer
+from msgspec.structs import replace
+
+from skerry.daemon.inspection import STATUS, SUMMARY, answer_inspection, read_answer
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
 from skerry.formats.status import SiteStatus, Waiting
 from tests.ops.projects import skerry
@@ -66,6 +68,14 @@ def test_an_answer_thins_the_history_but_keeps_its_end():
     answer = read_answer(answer_inspection(STATUS, lambda: whole))
     assert answer.site == whole.site
     assert 6 <= len(answer.history) <= 12 and answer.history[-1] == whole.history[-1]
+
+
+def test_evidence_goes_only_with_a_summary_and_only_from_spare_bytes():
+    def sent(question, spare_bytes):
+        whole = replace(snapshot("north", range(3)), evidence=bytes(100))
+        return read_answer(answer_inspection(question, lambda: whole, lambda size: size <= spare_bytes)).evidence
+
+    assert [sent(SUMMARY, 100), sent(SUMMARY, 99), sent(STATUS, 100)] == [bytes(100), b"", b""]
 
 
 def test_help_and_status_never_load_torch(project):

@@ -60,6 +60,9 @@ def print_verdict(verdict: Verdict) -> None:
         screen.print(Padding.indent(Text(check.detail, style="dim"), 15))
     worse, more = verdict.worse[:MOST_WORSE], len(verdict.worse[MOST_WORSE:])
     worse += [f"{more:,} more, which --json lists"] * bool(more)
+    if card := verdict.scorecard:
+        lines = f"{len(card.classes):,} classes and " * bool(card.classes) + f"{len(card.sites):,} sites"
+        screen.print(f"{'scorecard':<12} {lines}" + "; none got worse beyond chance" * (not worse))
     for label, texts in {"worse": worse, "not judged": verdict.unjudged, "note": verdict.notes}.items():
         for text in texts:
             screen.print(Text.assemble((f"{label:<12}", _STYLES["not checked"]), f" {text}"))

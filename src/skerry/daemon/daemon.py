@@ -16,6 +16,7 @@ import uvloop
 from msgspec.structs import replace
 
 from skerry import linux
+from skerry.budget.meter import Purpose
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.calling import CALL_BACK, call_back
 from skerry.daemon.doctor_usage import DoctorUsage
@@ -212,7 +213,9 @@ class Daemon:
             return await call_back(self.bundle, self.site.account, peer)
         if question == PULSE:
             return pulse(self.site.recorded_bytes(peer))
-        return answer_inspection(question, self.snapshot)
+        return answer_inspection(
+            question, self.snapshot, partial(self.site.account.ledger.spares, purpose=Purpose.OBSERVER)
+        )
 
     def _trainer_socket(self) -> socket.socket:
         listener = socket.socket(socket.AF_UNIX)

@@ -34,16 +34,18 @@ def pulse(asker_spent_bytes: int | None = None) -> bytes:
     return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes))
 
 
-def answer_inspection(question: Inspect, snapshot: Callable[[], Snapshot]) -> bytes | None:
+def answer_inspection(
+    question: Inspect, snapshot: Callable[[], Snapshot], spares: Callable[[int], bool] = bool
+) -> bytes | None:
+    """A summary goes without its evidence, unless the site `spares` that many bytes."""
     if question == PULSE:
         return pulse()
     if question not in _HISTORY_POINTS:
         return None
     whole = snapshot()
     stride = max(1, -(-len(whole.history) // _HISTORY_POINTS[question]))
-    thinned = msgspec.structs.replace(
-        whole, history=whole.history[::-stride][::-1], evidence=whole.evidence * (question == SUMMARY)
-    )
+    evidence = whole.evidence if question == SUMMARY and spares(len(whole.evidence)) else b""
+    thinned = msgspec.structs.replace(whole, history=whole.history[::-stride][::-1], evidence=evidence)
     return zlib.compress(msgspec.msgpack.encode(thinned))
 
 

@@ -80,7 +80,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
         else:
             _check_one_model(fresh, unreachable, has_waited=wait)
         write_atomically(out.plan_path, msgspec.json.encode(plan))
-        summaries = {name: kept for name, kept in out.summaries().items() if kept.site.model_digest} | fresh
+        summaries = _renewed({name: kept for name, kept in out.summaries().items() if kept.site.model_digest}, fresh)
         write_atomically(out.summaries_path, msgspec.json.encode(summaries))
         with closing(SqliteDisk(out.download_path)) as disk:
 
@@ -91,11 +91,19 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
         if wait and manifest.stage == "final":  # last, since the sites that serve the model may leave meanwhile
             fresh = await _ask_again(observer, fresh, lambda each: each.score or each.evidence, enough=len(fresh))
-            write_atomically(out.summaries_path, msgspec.json.encode(summaries := summaries | fresh))
+            write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
             _check_sites_hold(manifest, out, fresh)
     if manifest.stage == "final":  # until then, the finished sum is kept for the final model
         shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
+
+
+def _renewed(kept: dict[str, Snapshot], fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
+    """A site may have no bytes to send its evidence a second time."""
+    return kept | {
+        name: msgspec.structs.replace(each, evidence=each.evidence or kept.get(name, each).evidence)
+        for name, each in fresh.items()
+    }
 
 
 def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:

@@ -94,7 +94,7 @@ def not_judged(card: Scorecard | None, *, has_parent: bool, most: int | None = F
     if has_parent and (names := some_names([each.name for each in card.sites if each.parent is None], most)):
         yield f"{names} beside the parent, which may have trained on all of the rows that judge"
     if card.uncounted:
-        why = "which did not answer `fetch`, or had no bytes for the counts"
+        why = "from which `fetch` got no counts: it may have been silent, still scoring, or short of bytes"
         yield f"the classes at {some_names(card.uncounted, most)}, {why}"
     if judged and not has_counts:
         yield "false alarms and PR-AUC, which need the counts that sites send to `fetch`"
