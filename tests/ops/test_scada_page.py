@@ -60,7 +60,5 @@ def test_the_page_leads_to_a_model_of_raw_readings_that_is_signed_off_in_the_sec
     assert float(re.search(r"off by ([\d.]+)", run("use.py"))[1]) < 1.0  # the sensor is off by 0.4, a constant by 3
     verdict = verify(tmp_path / "april")
     assert [each.status for each in verdict.use] == ["passed"] * 2 and not verdict.unjudged
-    assert [0.4 < each.low < each.final < each.high < 1.5 and each.parent < 3 for each in verdict.scorecard.sites] == [
-        True
-    ] * 4
+    assert sum(0.4 < x.low < x.final < x.high < 1.5 and x.parent < 3 for x in verdict.scorecard.sites) == 4
     assert "The sites" in Page(tmp_path / "april").plots

@@ -49,9 +49,8 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     assert project.bundle("new").fetched_parent_path.read_bytes() == (result / "final.safetensors").read_bytes()
     verdict = skerry_json("verify", second)
     card = verdict["scorecard"]
-    assert {each["name"] for each in card["sites"] if "low" in each} == set(running) and "away" in verdict["unjudged"][
-        0
-    ]
+    assert {each["name"] for each in card["sites"] if "low" in each} == set(running)
+    assert "away, for too few rows or no answer" in verdict["unjudged"]
     assert card["classes"] and all(each["pr_auc"]["parent"] for each in card["classes"])
     checks = [check for promise in verdict["promises"] for check in promise["checks"]]
     assert {check["name"] for check in checks if check["unseen"] == ["away"]} == {
