@@ -1,13 +1,13 @@
-"""Peak resident memory, as the kernel records it, of a whole run of four `skerry node` programs on this machine.
+"""Peak resident memory, as the kernel records it, of a whole run of `skerry node` programs on this machine.
 
-python -m benchmarks.memory --hidden 3072
+python -m benchmarks.memory --hidden 3072 --whole
 """
 
 import socket
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -17,8 +17,9 @@ from benchmarks.rehearsals import run_folder
 from skerry.daemon.snapshot import read_snapshot
 from skerry.fleet.bundle import FINAL_FILE, Bundle
 from skerry.planning.forecast import forecast
+from skerry.tensors.files import read_manifest
 
-SITES, LOOK_EVERY_S = 4, 0.5
+CELL_SIZE, LOOK_EVERY_S = 4, 0.1
 SKERRY = sys.executable, "-m", "skerry"
 TASK = """
 from skerry.tasks import turbine
@@ -31,7 +32,7 @@ FLEET = """
 run = {{ name = "memory", task = "task.py", start = "in 30 s", duration = "{duration}", budget = "5 models" }}
 training = {{ steps = 64 }}
 link = {{ up = "400 Mbit/s", down = "400 Mbit/s", round_trip = "10 ms" }}
-merge = {{ linger = "1 s" }}
+merge = {{ linger = "1 s", turns = "{turns}", cell_size = {cell_size} }}
 sites = {{ file = "sites.csv" }}
 """
 
@@ -39,36 +40,50 @@ sites = {{ file = "sites.csv" }}
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--hidden", default=1024, help="The width of the model's two hidden layers.")
 @click.option("--duration", default="3 min")
-def main(hidden: int, duration: str) -> None:
+@click.option("--whole", is_flag=True, help="Two cells of four sites make whole passes. Otherwise there is one cell.")
+def main(hidden: int, duration: str, whole: bool) -> None:
     with run_folder() as folder, ExitStack() as stack:
         with ExitStack() as sockets:
-            ports = [
-                sockets.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(SITES)
-            ]
+            servers = [socket.create_server(("127.0.0.1", 0)) for _ in range(CELL_SIZE * (1 + whole))]
+            ports = [sockets.enter_context(server).getsockname()[1] for server in servers]
         (folder / "task.py").write_text(TASK.format(hidden=hidden))
-        (folder / "fleet.toml").write_text(FLEET.format(duration=duration))
+        turns = "whole" if whole else "none"
+        (folder / "fleet.toml").write_text(FLEET.format(duration=duration, turns=turns, cell_size=CELL_SIZE))
         (folder / "sites.csv").write_text("name,address\n" + "".join(f"s{port},127.0.0.1:{port}\n" for port in ports))
         subprocess.run([*SKERRY, "provision", "fleet.toml", "--out", "run"], cwd=folder, check=True)
         bundles = sorted(folder.glob("run/sites/*"))
         nodes = [stack.enter_context(subprocess.Popen([*SKERRY, "node", bundle])) for bundle in bundles]
         for node in nodes:
             stack.callback(node.terminate)
-        peaks = Counter[str]()
-        while all(node.poll() is None for node in nodes):
-            for node in nodes:
+        peaks, by_phase = Counter[str](), defaultdict(Counter)
+        while any(node.poll() is None for node in nodes):
+            for node, bundle in zip(nodes, bundles, strict=True):
                 with suppress(OSError, IndexError):  # it has ended
-                    daemon, trainer = peak_memory_bytes(node.pid), sum(map(peak_memory_bytes, _children(node.pid)))
-                    peaks |= Counter(daemon=daemon, trainer=trainer)
+                    now = Counter(daemon=_new_peak(node.pid), trainer=sum(map(_new_peak, _children(node.pid))))
+                    snapshot = read_snapshot(bundle / "status.json")
+                    by_phase[snapshot.site.phase if snapshot else "starting"] |= now
+                    peaks |= now
             time.sleep(LOOK_EVERY_S)
         if not any((bundle / FINAL_FILE).exists() for bundle in bundles):
             raise click.ClickException("The run gave no model.")
         expected = forecast(Bundle.open(bundles[0]).plan)
+        manifest = read_manifest(next(folder.glob(f"run/sites/*/{FINAL_FILE}")))
+    click.echo(f"{len(manifest.contributors)} contributors, and {sum(c.passes for c in manifest.corrections)} passes")
+    for phase, each in by_phase.items():
+        click.echo(f"{phase:18} daemon_MB={each['daemon'] / 1e6:.0f} trainer_MB={each['trainer'] / 1e6:.0f}")
     figures = {"model": expected.model_bytes, **peaks, "site": peaks.total(), "planned": expected.memory_bytes}
     click.echo(" ".join(f"{name}_MB={amount / 1e6:.0f}" for name, amount in figures.items()))
 
 
 def _children(pid: int) -> list[int]:
     return [int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+
+
+def _new_peak(pid: int) -> int:
+    """Since the last call."""
+    peak = peak_memory_bytes(pid)
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
+    return peak
 
 
 def peak_memory_bytes(pid: int) -> int:
