@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.cli.status import _aligning_rows
 from skerry.formats.align import AlignStatus
+from skerry.ops.status_rows import _aligning_rows
 from skerry.planning.planner import plan_for
 from tests.planning.test_align import northwake
 
