@@ -58,6 +58,21 @@ With -9999 in 40% of its rows, the others' unexplained share falls from 0.30-0.3
 The same rule from the first quarter on was dropped, since it excluded a site that meets its peers at 40% and harms nobody (`test_a_site_whose_sensor_is_dead_in_many_rows_trains_with_the_others`).
 That leaves a gap. Meeting at 26, 35, 45, 52, 60 and 72% of 800 steps, the worst site ends at 0.09, 0.001, 0.72, 0.02, 0.65 and 0.11.
 
+That gap had two causes. A quiet site asks for the panel in one greeting of eight, so one kept its old scale for 20 rounds while it mixed weights with sites on the new. It now asks again as soon as a
+greeting lists a profile that it lacks. And learning the widened column again takes about 300 of the 800 steps, so the rule above now holds from half of the run on.
+The table has the average's unexplained share, as the range of four seeds, for -9999 in 40% of one site's rows.
+
+| First meeting at | 35% | 45% | 49% | 60% |
+| --- | --- | --- | --- | --- |
+| Before | 0.001-0.003 | 0.02-0.36 | | 0.09-0.40 |
+| Asking again | | 0.01-0.06 | 0.02-0.18 | 0.02-0.08 |
+| Excluded, by a rule from the first quarter on | 0.000 | 0.000 | | 0.000 |
+
+If all sites were cut off, that rule refused the three that had the code, and left the fourth at an unexplained share of 21. Sites now say that they were alone, and late ones vote if all were.
+
+Rescaling every site's weights to keep its function failed: a peer that has not yet heard refuses weights that are so far from its own.
+Before the half only exclusion mends the rest, and the scales cannot tell this site from one whose dead column does not matter.
+
 ## Open
 
 - Spikes on one side of a feature whose effect is not monotone can cost that side in a short run: 66 after 384 steps among 16 sites, and 99.4 after 768.

@@ -196,12 +196,12 @@ def test_a_code_in_most_rows_leaves_the_readings_beside_it_of_use():
     assert unexplained(trained(*[wind(999, 0.8)] * 4, rounds=range(60))[0], wind(999, 0)) < 0.25
 
 
-def meeting_in(first, others, lone):
+def meeting_in(first, others, lone, end=100):
     sites = trained(*[others] * 3, lone, rounds=())
     for round in range(first):
         play(sites[:3], [round])
         train(sites[3], round)
-    play(sites, range(first, 100))
+    play(sites, range(first, end))
     for site in sites:
         site.mixer.scales.stop()
     return sites
@@ -212,16 +212,34 @@ def test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_c
         assert site.mixer.may_contribute and unexplained(site, wind(999, 0)) < 0.1
 
 
-@pytest.mark.parametrize("first", [80, 88])
+@pytest.mark.parametrize("first", [52, 60, 80, 88])
 def test_a_very_far_code_that_the_fleet_first_hears_of_late_is_named_and_moves_no_scale(first):
     *others, lone = meeting_in(first, wind(-9999, 0), wind(-9999, 0.4))
     assert all(site.mixer.may_contribute and unexplained(site, wind(-9999, 0)) < 0.01 for site in others)
     assert "feature 1 is far from its usual values in many rows" in lone.mixer.scales.refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for its code, and training suffers")
-def test_a_dead_sensor_that_the_fleet_first_hears_of_in_mid_run_costs_the_others_little():
-    assert all(unexplained(site, wind(-9999, 0)) < 0.1 for site in meeting_in(45, wind(-9999, 0), wind(-9999, 0.4))[:3])
+TOO_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few steps to learn a widened column")
+
+
+@pytest.mark.parametrize("first", [45, pytest.param(49, marks=TOO_SHORT)])
+def test_a_dead_sensor_that_the_fleet_first_hears_of_in_mid_run_costs_the_others_little(first):
+    *others, _ = meeting_in(first, wind(-9999, 0), wind(-9999, 0.4))
+    assert all(unexplained(site, wind(-9999, 0)) < 0.1 for site in others)
+
+
+@pytest.mark.parametrize("first", [55, 80])
+def test_a_fleet_in_which_all_were_cut_off_makes_room_for_a_code(first):
+    sites = trained(*[wind(-9999, 0.4)] * 3, wind(-9999, 0), rounds=())
+    for round, site in itertools.product(range(first), sites):
+        train(site, round)
+    play(sites, range(first, 100))
+    assert all(site.mixer.may_contribute and unexplained(site, wind(-9999, 0)) < 0.1 for site in sites)
+
+
+def test_sites_that_had_stopped_asking_soon_follow_scales_that_move_in_mid_run():
+    sites = meeting_in(45, wind(-9999, 0), wind(-9999, 0.4), end=57)
+    assert all(np.array_equal(scales(site), scales(sites[3])) for site in sites)
 
 
 @pytest.mark.parametrize(("others", "own"), [(0.4, 0.4), (0, 0.01)], ids=["all have the code", "it is rare"])

@@ -41,6 +41,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
     late: bool = False  # the fleet has long been training on scales that it must not move
     kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it
     far: dict[str, bytes] = {}  # for a part with far values, which its table leaves out: see `with_far`
+    alone: bool = False  # it met nobody in the first half of the run
 
     @property
     def key(self) -> bytes:
@@ -139,7 +140,8 @@ class Panel:
 
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile, is_strict=True)]
-        return [profile for profile in near if not profile.late] or near
+        has_scales = any(not (profile.late or profile.alone) for profile in near)  # that some have trained on together
+        return [profile for profile in near if (not profile.late if has_scales else profile.alone)] or near
 
     def dwarfed_column(self, profile: Profile) -> tuple[str, int, int] | None:
         """The first part and column that is as if in a smaller unit at sites that set the scales, and at how many."""

@@ -36,6 +36,7 @@ LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many 
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
 RECOUNT = 1.5  # a refused site sums up anew whenever its batches have grown by this factor
 LATE_SHARE = 0.25  # of the run
+ROOM_SHARE = 0.5  # of the run, after which a column that is widened has less time to be learned again than it has had
 MEND_SHARE = 0.75  # of the run, after which too little is left to train anew on mended data
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
@@ -123,8 +124,9 @@ class FleetScales:
 
     def before_step(self, progress: float) -> None:
         self._began, was_early = progress if self._began is None else self._began, self._progress < LATE_SHARE
-        if self._progress < MEND_SHARE <= progress and self.own.batches and self.is_unjudged and self._has_far_code():
-            self.own, self._panel = replace(self.own, late=True), Panel()  # nobody has made room for that code
+        if self._progress < ROOM_SHARE <= progress and self._panel.profiles == [self.own] and not self.own.late:
+            needs_room = self.is_unjudged and self._has_far_code()
+            self.own, self._panel = replace(self.own, late=needs_room, alone=True), Panel()
             self._panel.add([self.own])
         self._progress = progress
         if was_early and progress >= LATE_SHARE:
@@ -168,6 +170,8 @@ class FleetScales:
         if not offered:
             return b""
         holds, news, size_bytes = self._hear(offered).holds, list[Profile](), 0
+        if {*holds} - {profile.key for profile in self._panel.profiles}:  # so its scales may differ from ours
+            self._quiet = 0
         for profile in self._panel.profiles:
             has_room = size_bytes < self._gossip.round_bytes or len(holds) + len(news) < LEAST_JUDGES
             if has_room and profile.key not in holds:
