@@ -38,7 +38,7 @@ def task_fit(
 ) -> Fit | None:
     """On rows that train, so that it shows as soon as the model begins to learn them."""
     with tolerated(), gradients.shift.applied():
-        batch_rows = batch_rows or gradients.batching(ENOUGH_ROWS)[1]
+        batch_rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
         count = math.ceil(row_count(gradients.training_rows) / batch_rows)
         drawn = batches(gradients.training_rows, batch_rows, seed, chances)
         some = gradients.sample if gradients.is_stream else islice(drawn, count)
