@@ -25,6 +25,7 @@ def sites(workload, count, seed=0):
         ("signals", (12, 13)),
         ("flags", (8,)),
         ("narrow_gearbox", (40,)),
+        ("large_gearbox", (40,)),
         ("loads", (12,)),
         ("pumps", (17,)),
         ("logbooks", (8, 32)),

@@ -27,9 +27,9 @@ def build_model(width: int = 256, depth: int = 4) -> nn.Module:
 
 
 @cache
-def _ringing(seed: int) -> tuple[NDArray[np.complex64], NDArray[np.complex64]]:
+def _ringing(seed: int, makes: int) -> tuple[NDArray[np.complex64], NDArray[np.complex64]]:
     """By fault, make, cause and resonance: what each sensor picks up, and the resonance's course through the window."""
-    rng, shape = np.random.default_rng([seed, 0]), (FAULTS, MAKES, CAUSES, RESONANCES)
+    rng, shape = np.random.default_rng([seed, 0]), (FAULTS, makes, CAUSES, RESONANCES)
     pickup = rng.normal(size=(*shape, SENSORS)) + 1j * rng.normal(size=(*shape, SENSORS))
     poles = -rng.uniform(0, 0.06, (*shape, 1)) + 1j * rng.uniform(0.2, math.pi - 0.2, (*shape, 1))
     courses = np.exp(poles * (np.arange(SAMPLES) - SAMPLES / 2))
@@ -37,16 +37,16 @@ def _ringing(seed: int) -> tuple[NDArray[np.complex64], NDArray[np.complex64]]:
 
 
 class Farm(Source):
-    makes_a_site, label_alpha = MAKES_A_SITE, LABEL_ALPHA
+    makes, makes_a_site, label_alpha, median_rows = MAKES, MAKES_A_SITE, LABEL_ALPHA, MEDIAN_ROWS
 
     def draw_site(self, rng: np.random.Generator) -> None:
-        self.size = int(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA))
+        self.size = int(rng.lognormal(math.log(self.median_rows), ROWS_SIGMA))
         self._fault_mix = rng.dirichlet(np.full(FAULTS, self.label_alpha))
-        self._makes, self._gains = rng.choice(MAKES, self.makes_a_site), rng.lognormal(0, GAIN_SIGMA, (SENSORS, 1))
+        self._makes, self._gains = rng.choice(self.makes, self.makes_a_site), rng.lognormal(0, GAIN_SIGMA, (SENSORS, 1))
 
     def draw_rows(self, count: int, rng: np.random.Generator, is_heldout: bool) -> Arrays:
         labels = draw_labels(self._fault_mix, count, rng, is_heldout)
-        pickup, courses = _ringing(self.fleet.seed)
+        pickup, courses = _ringing(self.fleet.seed, self.makes)
         kind = labels, rng.choice(self._makes, count), rng.integers(CAUSES, size=count)
         strengths = np.exp(rng.normal(0, LOAD_SIGMA, (count, 1)) + 1j * rng.normal(0, PHASE_SIGMA, (count, RESONANCES)))
         windows = np.einsum("nr,nrs,nrt->nst", strengths, pickup[kind], courses[kind]).real
