@@ -136,6 +136,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [month-two](month-two.md) | What the second run needs: a missing parent, retired keys and old runs | Current |
 | [input](input.md) | A unit is accepted only if it has one likely meaning | Current |
 | [observer](observer.md) | The observer asks every site directly | Current |
+| [watch](watch.md) | `watch` asks each site at a time of its own, over a kept connection | Current |
 | [steering](steering.md) | An order to finish only moves the cutoff | Current |
 | [fetch](fetch.md) | `fetch` rebuilds the model from many sites' pieces | Current |
 

@@ -19,6 +19,7 @@ COMMANDS = {
     "doctor": "Check a site's data, model, disk, clock and peers.",
     "node": "Run one site, and resume if it ran before.",
     "status": "Show where a site, or the whole fleet, stands.",
+    "watch": "Show the fleet on a page that keeps itself up to date.",
     "finish": "End training now, and merge.",
     "fetch": "Download the final model and the sites' summaries.",
     "verify": "Check a final model, or every promise of a run.",
