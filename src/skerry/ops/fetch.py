@@ -280,12 +280,13 @@ async def _fetch_audit(
         for contributor in manifest.contributors
     }
     pulling = downloader("the audit", sum(map(len, wanted.values())))
+    drafts = out.download_path.parent
 
     async def bring(site: int, digest: str, keepers: list[int], pieces: list[int]) -> int:
         piece_bytes = plan.merge.contribution_bytes // plan.merge.pieces
         held = await pulling.get(copy_series(site, bytes.fromhex(digest)), pieces, piece_bytes, [*keepers, site])
         for piece, content in held.items():
-            await asyncio.to_thread(write_atomically, out.piece_path(site, piece), content)
+            await asyncio.to_thread(write_atomically, out.piece_path(site, piece), content, drafts=drafts)
         return len(pieces) - len(held)
 
     bringing = (
