@@ -9,6 +9,7 @@
     closing  turns the last states into a correction that a cell holds
     states   keeps the states that the site has made, and fetches others'
     calls    asks peers for what may not be there yet
+    gauge    times their answers, to tell a slow link
     desk     is what all of that needs of the learning
 
 Nothing here is consensus. A member with any view can be brought to any other, an owner steps with what has come, and a

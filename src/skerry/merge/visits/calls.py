@@ -20,6 +20,7 @@ from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer
 from skerry.merge.visits.course import LATE
+from skerry.merge.visits.gauge import Gauge
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Unreachable
 from skerry.waiting import Background, Backoff, Signal, now, race, until
@@ -30,7 +31,6 @@ CALL_BYTES = 16384  # more than one without a payload takes
 WITNESSES, MOST_FAILURES = 3, 3
 GRACE_SHARE = 0.3  # of the time that most have taken
 HURRIED_SHARE = 0.25  # of any grace
-RATED_VISITS = 4
 GREETINGS_REMEMBERED, PROMPT_GREETINGS = 15, 3
 HOLD_PATIENCES = 2
 STUCK_VISITS, LEAST_STUCK_S = 5, 120.0
@@ -45,19 +45,14 @@ class Calls:
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
         self._visit_s, self._leisure = 0.0, 1.0
-        self._best_rates = deque([0.0], RATED_VISITS)
+        self.gauge = Gauge()
         self._gone_at: dict[int, float] = {}
         self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
 
     def begin(self, course: Course) -> None:
         """A visit. When time is short, a pass is worth more than its last few members."""
         self._visit_s, self._leisure = course.visit_s, HURRIED_SHARE if course.trouble == LATE else 1.0
-        self._best_rates.append(0.0)
-
-    @property
-    def best_bytes_s(self) -> int:
-        """A download can wait for many things, but none is quicker than the site's own link."""
-        return int(max(self._best_rates))
+        self.gauge.begin_visit()
 
     @property
     def purpose(self) -> Purpose:
@@ -121,7 +116,7 @@ class Calls:
             else:
                 if answer.payloads and size_bytes and peer != self._context.me:
                     took_s = max(now() - asked_at - answer.held_s, self._link.round_trip_s, 0.001)
-                    self._best_rates[-1] = max(self._best_rates[-1], sum(map(len, answer.payloads)) / took_s)
+                    self.gauge.note(sum(map(len, answer.payloads)), now() - took_s, now())
                 if not answer.is_coming:
                     return answer.payloads
         self._gone_at[peer] = now()

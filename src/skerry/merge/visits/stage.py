@@ -192,7 +192,7 @@ class Visits:
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
-        return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.best_bytes_s)
+        return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
         async def call() -> Payloads | None:
