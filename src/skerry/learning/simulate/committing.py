@@ -2,7 +2,7 @@
 
 from torch import Tensor
 
-from skerry.learning.simulate.fleet import Fleet
+from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.core import with_core_of
@@ -13,8 +13,8 @@ from skerry.tensors.sizes import Sizes
 
 def commit(fleet: Fleet, bits: float) -> dict[str, Tensor]:
     codec, weights = _codec(fleet.setup, bits), [weight for weight in fleet.each_site(_weight) if weight]
-    parts = [part for part in fleet.each_site(_contribution, bits, sum(weights) / len(weights)) if part is not None]
-    total = codec.add_sums(0, [codec.add_parts(0, parts, weights)], sum(weights))
+    sums = [each for each in fleet.each_shard(_sum, bits, sum(weights) / len(weights)) if each is not None]
+    total = codec.add_sums(0, sums, sum(weights))
     state = codec.assemble([total], sum(weights), state_of(fleet.setup.initial))
     return {name: to_torch(values) for name, values in state.items()}
 
@@ -29,8 +29,9 @@ def _weight(site: Site) -> int:
     return site.rows if site.takes_part and site.mixer.may_contribute else 0
 
 
-def _contribution(site: Site, bits: float, typical_weight: float) -> bytes | None:
-    if not _weight(site):
-        return None
-    states = state_of(site.model), state_of(site.setup.initial)
-    return _codec(site.setup, bits).encode(*states, site.rows, typical_weight, site.index)[0]
+def _sum(shard: Shard, bits: float, typical_weight: float) -> bytes | None:
+    """Sums are exact, so a worker can stand for a cell."""
+    codec, initial = _codec(shard.setup, bits), state_of(shard.setup.initial)
+    sites = list(filter(_weight, shard.sites.values()))
+    parts = [codec.encode(state_of(site.model), initial, site.rows, typical_weight, site.index)[0] for site in sites]
+    return codec.add_parts(0, parts, [site.rows for site in sites]) if sites else None
