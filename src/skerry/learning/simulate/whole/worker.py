@@ -13,12 +13,12 @@ from skerry.data.batches import row_count
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
+from skerry.learning.simulate.products import quick_products
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
-from skerry.linux import keep_little_freed_memory
-from skerry.tasks.model import load_tensors, state_of, tensors_of
+from skerry.tasks.model import layout_of, load_tensors, state_of, tensors_of
 from skerry.tensors.addends import Values
 from skerry.whole import owner
 from skerry.whole.owner import Stepped
@@ -30,7 +30,6 @@ from skerry.whole.views import View
 T = TypeVar("T")
 
 BATCH_ROWS = {"cpu": 1024, "cuda": 8192}
-KEPT_BYTES = 1 << 27  # of freed memory: faulting it in again would take a third of the time
 
 
 class Sent(NamedTuple):
@@ -40,7 +39,6 @@ class Sent(NamedTuple):
 
 class Worker:
     def __init__(self, setup: Setup, base: Mapping[str, Tensor], sites: Sequence[int]) -> None:
-        keep_little_freed_memory(KEPT_BYTES)
         self._trial, self._plan, self._settings = (trial := setup.trial), setup.visits, setup.visits.settings
         self._device = torch.device(trial.whole.device or ("cuda" if torch.cuda.is_available() else "cpu"))
         self._model = model = copy.deepcopy(setup.initial).to(self._device)
@@ -84,7 +82,10 @@ class Worker:
         views = self._views[cell] = [view.changed(changes[view.block.number]) for view in self._views[cell]]
         self._replica.load((view.block, view.weights) for view in views)
         self._passes += 1
-        with torch.autocast(self._device.type, torch.bfloat16, self._trial.align.bfloat16):
+        with (
+            quick_products(layout_of(self._model)),
+            torch.autocast(self._device.type, torch.bfloat16, self._trial.align.bfloat16),
+        ):
             messages = {site: self._messages(site, steering) for site in own}
             if new := [member for member in own.values() if member.wants_average]:
                 self._replica.load((block, block.base) for block in self._blocks)
