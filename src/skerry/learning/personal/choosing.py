@@ -21,6 +21,7 @@ from skerry.tensors.state import State
 from skerry.validation.split import Withholding
 
 LEANING = 1.0  # standard errors of the headline, which are enough where the loss has clearly fallen too
+AGAINST = 1.1  # standard errors, with which either set of rows outvotes the other. One row gives at most 1
 
 
 def personalised(
@@ -62,7 +63,7 @@ def _outcome(by_headline: list[Withheld], by_loss: list[Withheld], training: Tra
     metric = most.headline(training.metric)
     leads = [each.lead_over(each.average, metric, is_own=bool(each.own_weight)) for each in by_headline]
     needed = LEANING if _evidence([each.lead for each in by_loss]) >= CLEARLY else CLEARLY
-    if _evidence(leads) >= needed and all(each.total >= 0 for each in leads):
+    if _evidence(leads) >= needed and all(each.standard_errors > -AGAINST for each in leads):
         outcome = SiteModel("tuned", "the site's judging rows show a gain")
     else:
         outcome = SiteModel("final", "the site's judging rows show no gain beyond chance")

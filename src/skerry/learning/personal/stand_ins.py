@@ -20,10 +20,11 @@ from skerry.learning.retention.twin import Inputs, Moves, Twin
 STEP_ROWS = 24  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
 TUNING_SETS, CHECKING_SETS = 32, 24
+HOLD = 2.0  # the weight of stand-ins of classes, against the real rows
 LIFT = 1.0  # in log odds, of the classes that the site lacks, since all its rows push those down
 FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
-MOST_CHANGED, MOST_LOST = 0.02, 0.005  # of the final model's guesses of those classes: at all, and on balance
-FEW_GUESSES = 256  # a kind of stand-in with fewer counts as having so many
+MOST_LOST = 0.005  # of the recall of those classes
+FEW_ROWS = 256  # of them. A kind of stand-in with fewer counts as having so many
 MOST_DRIFT = 0.01  # of the variance of its quantities
 
 
@@ -130,17 +131,29 @@ class ClassStandIns(StandIns):
         return self._reading.loss(self._read(self._twin.child(self._real, 0)), truths)
 
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
-        before, after = (self._guesses(each) & self._is_lacking for each in (expected, found))
-        changed, guessed = (each.reshape(3, -1).sum(1) for each in (before & ~after, before))  # near, far and made
-        lost = (before.sum() - after.sum()) / before.sum().clamp(min=1)
-        return max(float((changed / guessed.clamp(min=FEW_GUESSES)).max()) / MOST_CHANGED, float(lost) / MOST_LOST)
+        """The recall that is lost if the final model's chances are true, on the worst of the three kinds of row.
+
+        No row's gain makes up for another's loss, since the lift brings gains that real rows would not have.
+        """
+        chances = self._chances(expected).nan_to_num() * self._is_lacking
+        lost = (chances * self._guesses(expected) - chances * self._guesses(found)).sum(-1).relu()
+        lost, rows = (each.reshape(3, -1).sum(1) for each in (lost, chances))
+        return float((lost / rows.clamp(min=FEW_ROWS)).max()) / MOST_LOST
+
+    def _chances(self, logits: Tensor) -> Tensor:
+        return logits.sigmoid() if self._reading.has_flags else logits.softmax(-1)
 
     def _guesses(self, logits: Tensor) -> Tensor:
         return logits > 0 if self._reading.has_flags else functional.one_hot(logits.argmax(-1), logits.shape[-1]).bool()
 
     def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
-        aims = aims + LIFT * self._is_lacking
-        return self._reading.loss(outputs, aims.sigmoid() if self._reading.has_flags else aims.softmax(-1))
+        """Among the classes that the site has, its own rows decide."""
+
+        def absent(logits: Tensor) -> Tensor:
+            others = [] if self._reading.has_flags else [logits[..., ~self._is_lacking].logsumexp(-1, keepdim=True)]
+            return logits if self._is_lacking.all() else torch.cat([logits[..., self._is_lacking], *others], -1)
+
+        return HOLD * self._reading.loss(absent(outputs), self._chances(absent(aims + LIFT * self._is_lacking)))
 
     def _read(self, outputs: Any) -> Tensor:
         return self._reading.logits(outputs)
