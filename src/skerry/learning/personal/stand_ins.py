@@ -20,8 +20,6 @@ from skerry.learning.retention.twin import Inputs, Moves, Twin
 STEP_ROWS = 24  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
 TUNING_SETS, CHECKING_SETS = 32, 24
-HOLD = 2.0  # the weight of stand-ins of classes, against the real rows
-LIFT = 1.0  # in log odds, of the classes that the site lacks, since all its rows push those down
 FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
 MOST_LOST = 0.005  # of the recall of those classes
 FEW_ROWS = 256  # of them. A kind of stand-in with fewer counts as having so many
@@ -45,10 +43,10 @@ class StandIns:
         outputs = self._twin.child(self._real, 0)
         return self._distance(outputs, targets.to(outputs).reshape(outputs.shape))
 
-    def loss(self) -> Tensor:
-        """For one step."""
+    def loss(self, lift: float) -> Tensor:
+        """For one step. `lift` adds to the log odds of the classes that the site lacks, as its rows push those down."""
         rows = self._drawn()
-        return self._distance(self._read(self._twin.child(rows, 0)), self._known(rows))
+        return self._distance(self._read(self._twin.child(rows, 0)), self._known(rows), lift)
 
     @torch.no_grad()
     def forgetting(self) -> float:
@@ -60,7 +58,7 @@ class StandIns:
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
         return float(self._distance(found, expected)) / MOST_DRIFT
 
-    def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
+    def _distance(self, outputs: Tensor, aims: Tensor, lift: float = 0.0) -> Tensor:
         return ((outputs - aims).where(aims.isfinite(), 0) / self._output_spreads).square().mean()
 
     def _read(self, outputs: Any) -> Tensor:
@@ -146,14 +144,14 @@ class ClassStandIns(StandIns):
     def _guesses(self, logits: Tensor) -> Tensor:
         return logits > 0 if self._reading.has_flags else functional.one_hot(logits.argmax(-1), logits.shape[-1]).bool()
 
-    def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
+    def _distance(self, outputs: Tensor, aims: Tensor, lift: float = 0.0) -> Tensor:
         """Among the classes that the site has, its own rows decide."""
 
         def absent(logits: Tensor) -> Tensor:
             others = [] if self._reading.has_flags else [logits[..., ~self._is_lacking].logsumexp(-1, keepdim=True)]
             return logits if self._is_lacking.all() else torch.cat([logits[..., self._is_lacking], *others], -1)
 
-        return HOLD * self._reading.loss(absent(outputs), self._chances(absent(aims + LIFT * self._is_lacking)))
+        return self._reading.loss(absent(outputs), self._chances(absent(aims + lift * self._is_lacking)))
 
     def _read(self, outputs: Any) -> Tensor:
         return self._reading.logits(outputs)

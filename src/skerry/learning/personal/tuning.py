@@ -2,10 +2,11 @@
 
 import statistics
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -30,8 +31,16 @@ RATE = 0.0025  # of Adam, against a matrix's typical weight
 SOURCE_ROWS = 128  # from which stand-ins are made
 COUNTED_BATCHES, FEWEST_ROWS = 64, 40  # a class with fewer rows in so many batches is one that the site lacks
 FEWEST_BALANCED = 8  # rows of a class, for it to be drawn as often as any other
-SHARES = 1.0, 0.7, 0.5, 0.35, 0.25, 0.125  # of the way from the final model to the tuned one
-LONGEST_S = 600.0  # of all steps. A slow machine takes fewer
+LONGEST_S = 300.0  # of one try's steps. A slow machine takes fewer
+
+
+class Hold(NamedTuple):
+    weight: float  # of the stand-ins, against the real rows
+    lift: float
+    shares: tuple[float, ...]  # of the way from the final model to the tuned one, which are checked in turn
+
+
+HOLDS = Hold(1.0, 0.5, (1.0, 0.7, 0.5)), Hold(4.0, 1.0, (1.0, 0.7, 0.5, 0.35, 0.25, 0.125))
 
 
 def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int, *, balances: bool) -> str | None:
@@ -42,33 +51,30 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
         is_plain = gradients.objective.kind and predicts_targets(gradients.objective, model, source)
     if not (is_plain and (parts := split(source))):
         return "only the task's own loss knows what the outputs mean, so forgetting could not be checked"
-    stand_ins = _stand_ins(model, final, *parts, gradients, batches, seed)
+    stand_ins = _stand_ins(model, final, *parts, gradients, seed)
     if not (stand_ins and stand_ins.can_check):
         return "no stand-ins could be made for what the site lacks, so forgetting could not be checked"
     set_modes(model, dropout=False)
     gradients.backward(source)
     own = _take_length(model)
     torch.autograd.backward(stand_ins.plain_loss(parts[1]))
-    starts = [each.detach().clone() for each in weights]
-    _descend(model, weights, gradients, batches, stand_ins, own / (_take_length(model) or 1))
-    ends = [each.detach().clone() for each in weights]
-    for share in SHARES:
-        for weight, start, end in zip(weights, starts, ends, strict=True):
-            weight.data.copy_(start.lerp(end, share))
-        constrain(model)
-        if stand_ins.forgetting() <= 1:
-            return None
+    size, starts = own / (_take_length(model) or 1), [each.detach().clone() for each in weights]
+    for hold in HOLDS:
+        _descend(model, weights, gradients, batches, partial(stand_ins.loss, hold.lift), size * hold.weight)
+        ends = [each.detach().clone() for each in weights]
+        for share in hold.shares:
+            for weight, start, end in zip(weights, starts, ends, strict=True):
+                weight.data.copy_(start.lerp(end, share))
+            constrain(model)
+            if stand_ins.forgetting() <= 1:
+                return None
+        for weight, start in zip(weights, starts, strict=True):
+            weight.data.copy_(start)
     return "the tuned model forgot what other sites had taught"
 
 
 def _stand_ins(
-    model: nn.Module,
-    final: nn.Module,
-    arguments: Sequence[Any],
-    labels: Tensor,
-    gradients: TaskGradients,
-    batches: Iterator[Any],
-    seed: int,
+    model: nn.Module, final: nn.Module, arguments: Sequence[Any], labels: Tensor, gradients: TaskGradients, seed: int
 ) -> StandIns | None:
     real = Inputs((tuple(arguments), {}), len(labels))[torch.arange(len(labels))]  # a copy: a model may work in place
     twin, scales = Twin(final, model), [each.values for each in scalers_of(model) if not each.scaling.outputs]
@@ -77,7 +83,7 @@ def _stand_ins(
     if not (reading := Reading.of(twin.child(real, 0), labels)) or reading.truths(labels) is None:
         return None
     counts = torch.zeros(reading.classes, device=reading.device)
-    for batch in islice(batches, COUNTED_BATCHES):
+    for batch in islice(_batches(gradients, seed, balances=False), COUNTED_BATCHES):
         if (truths := reading.truths(batch[-1])) is not None:
             counts += truths.nansum((0, 1))
     return ClassStandIns(twin, real, scales, seed, reading, counts < FEWEST_ROWS)
@@ -88,10 +94,9 @@ def _descend(
     weights: list[nn.Parameter],
     gradients: TaskGradients,
     batches: Iterator[Any],
-    stand_ins: StandIns,
+    holding: Callable[[], Tensor],
     strength: float,
 ) -> None:
-    """`strength` is the size of the task's loss, against the plain one."""
     sizes = {each: float(each.detach().float().square().mean().sqrt()) for each in weights if each.ndim > 1}
     usual, began_s = statistics.median(sizes.values() or [0.1]), time.monotonic()
     optimizer = torch.optim.Adam([{"params": [each]} for each in weights], eps=1e-8 * (strength or 1))
@@ -102,7 +107,7 @@ def _descend(
             group["lr"] = RATE * sizes.get(weight, usual) * min((step + 1) / WARM_UP_STEPS, 1 - progress)
         with tolerated():  # a batch that fails is skipped, as in training
             gradients.backward(batch)
-            torch.autograd.backward(strength * stand_ins.loss())
+            torch.autograd.backward(strength * holding())
             if get_total_norm(_dense_gradients(model)).isfinite():
                 optimizer.step()
                 constrain(model)
