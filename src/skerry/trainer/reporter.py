@@ -21,6 +21,7 @@ from skerry.trainer.trainee import Trainee
 REPORT_EVERY_S = 2.0
 FEWEST_REPORTS = 100  # in a short run
 LOSSES_AVERAGED = 32
+_FROZEN = "freezing", "aligning", "done"
 
 
 def printable(text: str) -> str:
@@ -45,7 +46,7 @@ class Reporter:
         self.every_s = min(REPORT_EVERY_S, plan.cutoff_s / FEWEST_REPORTS)
         self._trainee, self._checkpointer, self._link = trainee, checkpointer, link
         self._warns, self._warned = not plan.align, False  # of drift, which aligning mends
-        self._due_at_s = 0.0
+        self._due_at_s, self._least_rows = 0.0, plan.training.least_rows
 
     def enter(self, state: TrainerState) -> None:
         self.state = state
@@ -83,8 +84,9 @@ class Reporter:
         losses = [loss for loss in map(float, self.losses) if math.isfinite(loss)]
         failures = f"{self._pass_errors:,} batch(es) failed in aligning, such as: {self._pass_error}"
         problems = self.problem or self._checkpointer.problem, failures if self._pass_errors else None
-        # A loop may fail before it has shown its rows.
-        refusal = self._trainee.mixer.scales.refusal if self.state == "failed" else self._trainee.refusal
+        # A loop may not have shown its rows yet, and the daemon would keep the problem.
+        is_early = self.state == "failed" or (self.state not in _FROZEN and self._trainee.feed.drawn < self._least_rows)
+        refusal = self._trainee.mixer.scales.refusal if is_early else self._trainee.refusal
         status = TrainerStatus(
             state=self.state,
             problem=printable(refusal or "; ".join(filter(None, problems))) or None,
