@@ -5,14 +5,18 @@ from functools import cache
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from skerry.formats.plan import TrainingPlan
+from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.personal import stand_ins, tuning
+from skerry.learning.personal import choosing, stand_ins, tuning
 from skerry.learning.personal.choosing import personalised
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, load_state
+from skerry.tasks.scoring import Prediction
+from skerry.validation.sums import Summing, Trial
 
 SITE = SiteInfo(0, 16, "site-0", "", 0)
 TASK = """
@@ -172,3 +176,12 @@ def test_other_kinds_of_model_take_their_steps(name, monkeypatch):
     model, final = initial_model(task, 0, None), initial_model(task, 0, None)
     assert tuning.tune(model, final, TaskGradients(task, model, task.site_data(SITE), SITE), 0, balances=True) is None
     assert not all(map(torch.equal, model.parameters(), final.parameters()))
+
+
+def test_fewer_false_alarms_are_no_gain_in_balanced_accuracy_while_a_fault_has_two_rows_to_judge_by():
+    labels, training = torch.tensor([1] * 2 + [0] * 998)[:, None], TrainingPlan(None, 32, 1.0)
+    guesses = {"final": labels, "average": (torch.arange(1000) < 22).long()[:, None]}
+    tried = {name: Trial(1.0, [], [Prediction(each, labels, 2)]) for name, each in guesses.items()}
+    for name, kept in ("accuracy", "tuned"), ("balanced_accuracy", "final"):
+        sums = Summing(0, 1000, 1000, "classes", metric := Metric.named(name)).sums(tried)
+        assert choosing._outcome([sums], [], replace(training, metric=metric)).kept == kept

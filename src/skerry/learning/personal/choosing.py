@@ -61,7 +61,7 @@ def _outcome(by_headline: list[Withheld], by_loss: list[Withheld], training: Tra
         return SiteModel("final", "the site has no rows to judge by that are sure not to have trained")
     most = max(by_headline, key=lambda each: each.rows)
     metric = most.headline(training.metric)
-    leads = [each.lead_over(each.average, metric, is_own=bool(each.own_weight)) for each in by_headline]
+    leads = [_lead(each, metric) for each in by_headline]
     needed = LEANING if _evidence([each.lead for each in by_loss]) >= CLEARLY else CLEARLY
     if _evidence(leads) >= needed and all(each.standard_errors > -AGAINST for each in leads):
         outcome = SiteModel("tuned", "the site's judging rows show a gain")
@@ -71,6 +71,15 @@ def _outcome(by_headline: list[Withheld], by_loss: list[Withheld], training: Tra
         return outcome
     tuned, final = (metric.of(most.scores(each, training.metric)) for each in (most.final, most.average))
     return replace(outcome, rows=most.rows, metric=metric, final=final, tuned=tuned)
+
+
+def _lead(sums: Withheld, metric: Metric) -> Paired:
+    """Where classes count alike, a few rows that do not change are no proof. So one row of the rarest is in doubt."""
+    lead = sums.lead_over(sums.average, metric, is_own=bool(sums.own_weight))
+    counts = [each for each in sums.class_rows.sums[0] if each] if sums.class_rows else []
+    if metric.name in ("balanced_accuracy", "f1") and counts and not sums.own_weight:
+        return lead + Paired(0.0, (100 / len(counts) / min(counts)) ** 2)
+    return lead
 
 
 def _evidence(leads: list[Paired]) -> float:
