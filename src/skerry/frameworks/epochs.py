@@ -1,0 +1,54 @@
+"""A run's batches, cut into the epochs that a framework's trainer expects."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack
+from typing import Any
+
+from torch.utils.data import DataLoader, IterableDataset
+
+from skerry.errors import BadInput
+from skerry.formats.manifest import Manifest
+from skerry.trainer.run import Run
+
+
+def rows_of(loader: Any) -> int:
+    if not isinstance(loader, DataLoader) or isinstance(loader.dataset, IterableDataset) or not len(loader):
+        raise BadInput("The trainer needs one DataLoader with a batch or more, of a dataset that is no stream.")
+    return len(loader.dataset)  # type: ignore[arg-type]
+
+
+class Epochs(ExitStack):
+    """Joins once the first batch is wanted, when the trainer has placed the model and built its optimizers.
+
+    It has a length, or Lightning would read one batch ahead, and the run would take each step for that of the next.
+    """
+
+    def __init__(
+        self, loader: DataLoader[Any], join: Callable[[], AbstractContextManager[Run]], stop: Callable[[], None]
+    ) -> None:
+        super().__init__()
+        self._loader, self._join, self._stop = loader, join, stop
+        self._run: Run | None = None
+        self._batches: Iterator[Any] = iter(())
+
+    def __len__(self) -> int:
+        return len(self._loader)
+
+    def __iter__(self) -> Iterator[Any]:
+        if self._run is None:
+            self._run = self.enter_context(self._join())
+            self._batches = self._run.batches(self._loader)
+        for _ in range(len(self)):
+            try:
+                batch = next(self._batches)
+            except StopIteration:
+                return self._stop()
+            yield batch
+
+    def finish(self) -> Manifest:
+        """Waits for the merge, and loads the final model."""
+        if self._run is None:
+            raise BadInput("The trainer ended before it asked for a batch, so this site has not joined the run.")
+        self._run.final_model()
+        assert self._run.manifest
+        return self._run.manifest
