@@ -55,6 +55,8 @@ Each file records one design decision or one bug: the problem, every option that
 | [small-sites](small-sites.md) | A site with too few rows to hide one sends nothing computed from them | Current |
 | [types-and-devices](types-and-devices.md) | Batches keep their types, frozen weights stay frozen, and trials stay off the GPU | Current |
 | [own-loops](own-loops.md) | A user's loop is followed through PyTorch's public hooks | Current; its inferred constraints are superseded by [constraints-are-stated](constraints-are-stated.md) |
+| [frameworks](frameworks.md) | Other frameworks' trainers get the run's batches as their own epochs | Current |
+| [site-models](site-models.md) | A site's own model is held to the final one on stand-ins, and kept only if it is judged better | Current |
 | [constraints-are-stated](constraints-are-stated.md) | `project` states the constraints on weights, and an unstated one is refused | Current |
 | [scores](scores.md) | The losses and scores for flags and quantities | Current |
 | [scores-of-an-own-loss](scores-of-an-own-loss.md) | A task's own loss is its score, unless it compares outputs with targets | Current |
