@@ -18,7 +18,8 @@ The real `Watcher` on the made-up fleet of `tests/ops/watched.py`: 600 sites, 72
 
 Different times buy the chart, since any site tells of the turn. The made-up sites all know the newest pass; real ones know the last that they heard of.
 The kept connection buys fresher sites, and matters most to a small fleet: four sites show 35 passes. On four real nodes of the starter project,
-watching from before their start to the final model cost a site 12.2 kB, where `watch` had counted 12.9 kB.
+watching from before their start to the final model cost a site 12.2 kB, where `watch` had counted 12.9 kB. On eight real
+nodes over loopback a handshake cost 1.3 kB and an answer 0.6 to 1.3 kB, so there the kept connection saves a half to two thirds.
 
 Not built:
 
@@ -32,6 +33,9 @@ Not built:
 The site's own count of the observer's bytes comes with every answer, so `status` and other copies of the bundle are counted too. Each look is charged on
 disk at its dearest before it is made, and corrected by the answer. A crash, silence or a site that has lost its count therefore buys no look. A closed
 port is charged 150 bytes, or a `watch` that was started before the nodes would spend its looks on them. The clock decides only when the bytes are spent.
+
+The first version (ce6db6a4) trusted any count that had grown. A real node that was killed came back with the new handshake counted, but not its last answer.
+So a look at a new process now keeps its whole charge.
 
 The logbook is SQLite and not a `Record`, because at 2,000 sites each look would rewrite megabytes of snapshots.
 

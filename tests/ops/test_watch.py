@@ -84,6 +84,13 @@ def test_each_wait_has_its_own_age_and_the_newest_comes_first():
     assert page.rows["waits"] == [("Waiting", f"for piece {x} (at s{x})", page.ages[x]) for x in newest_first]
 
 
+def test_a_suspect_is_listed_and_marked():
+    fleet = Fleet(plan_of(4))
+    fleet.suspicions[2] = "its model has drifted"
+    page = Page(fleet.run(1), fleet.now_s)
+    assert (page.rows["suspects"], page.flagged) == ([("Suspect", "s2: its model has drifted", "60 min ago")], {"s2"})
+
+
 def test_a_page_that_has_spent_its_share_says_so():
     fleet = Fleet(plan_of(4, 20_000))
     page = render(fleet.run(10), fleet.now_s)

@@ -65,6 +65,16 @@ def test_a_site_that_keeps_losing_its_count_gets_no_more_looks():
     assert 3 <= len(fleet.asked[0]) <= 7
 
 
+def test_nor_does_one_that_is_killed_before_it_has_counted_each_answer():
+    fleet = Fleet(plan_of(4), keeps_connections=False)
+
+    def kill():
+        fleet.pid, fleet.sent[0] = fleet.pid + 1, 1000 * len(fleet.asked[0])
+
+    fleet.run(100, between=kill)
+    assert 3 <= len(fleet.asked[0]) <= 7
+
+
 def test_a_site_with_a_smaller_budget_pays_less():
     plan = plan_of(4)
     usual_bytes = plan.sites[0].budget_bytes

@@ -29,7 +29,7 @@ class Fleet:
     def __init__(self, plan, *, keeps_connections=True):
         self.plan, self.keeps_connections, self.now_s, self.end_s = plan, keeps_connections, -60.0, 71 * 3600
         self.sent, self.asked, self.down, self.changes = Counter(), defaultdict(list), {}, defaultdict(dict)
-        self.database = sqlite3.connect(":memory:")
+        self.database, self.pid, self.suspicions = sqlite3.connect(":memory:"), 1, {}
         self.restart_watch()
 
     def restart_watch(self):
@@ -46,7 +46,8 @@ class Fleet:
         self.connected.add(site)
         fields = {"bytes_by_purpose": {"observer": self.sent[site]}, "elapsed_s": self.now_s} | self._progress()
         answer = snapshot(name, [Random(step).random() for step in range(12)], **fields | self.changes[site])
-        answer = replace(answer, score={"accuracy": 90.0} if answer.site.model_digest else None)
+        answer = replace(answer, score={"accuracy": 90.0} if answer.site.model_digest else None, pid=self.pid)
+        answer = replace(answer, trainer=replace(answer.trainer, suspicion=self.suspicions.get(site)))
         self.sent[site] += len(answer_inspection(STATUS, lambda: answer)) + PACKET_BYTES
         return {name: answer}, {}
 

@@ -63,8 +63,10 @@ class Account(Struct, frozen=True):
     def answered(self, snapshot: Snapshot, now_s: float) -> "Account":
         reported_bytes = snapshot.site.bytes_by_purpose.get("observer", 0)
         more_bytes = reported_bytes - self.reported_bytes
-        if more_bytes <= 0:  # it has restarted, and lost count
+        if more_bytes <= 0:  # it has lost its count
             more_bytes = max(reported_bytes, self.unreported_bytes)
+        elif self.snapshot and self.snapshot.pid != snapshot.pid:  # a killed node loses the last of its count
+            more_bytes = max(more_bytes, self.unreported_bytes)
         answer_bytes = int(FRAMING[0] * len(answer_inspection(STATUS, lambda: snapshot) or b"")) + FRAMING[1]
         return replace(
             self,

@@ -53,7 +53,7 @@ class Watcher:
         return time.time() - self._plan.start_unix_s
 
     async def run(self, observer: Caller) -> None:
-        """Connections stay open, since a handshake is most of a look."""
+        """Connections stay open, since a handshake costs more than an answer."""
         try:
             while True:
                 self.tick(observer)
