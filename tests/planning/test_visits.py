@@ -70,7 +70,7 @@ def test_whole_passes_that_cannot_work_are_refused_with_the_remedy(sites, wrong,
         (200, {}, "sketch"),
         (96, {"models": 30}, "sketch"),
         (16, {}, "sketch"),
-        (600, {"parent": "last-month"}, "sketch"),
+        (600, {"parent": "last-month"}, "whole"),
         (600, {"duration_s": 1800}, "sketch"),
         (600, {"models": 2}, "sketch"),
         (600, {"shapes": [(480, 480)], "models": 20}, "sketch"),
@@ -85,3 +85,8 @@ def test_auto_keeps_sketched_passes_for_a_frozen_backbone_and_for_batchnorm(name
     usual = request(600, turns="auto")
     layout = Layout((*usual.layout.tensors, TensorSpec(name, shape, "float32", trainable=False)))
     assert not plan_for(dataclasses.replace(usual, layout=layout)).align.visits
+
+
+@pytest.mark.parametrize("parent", [None, "last-month"])
+def test_the_passes_are_told_of_a_parent(parent):
+    assert plan_for(request(600, turns="auto", parent=parent)).align.visits.settings.pace.has_parent == bool(parent)

@@ -39,12 +39,12 @@ def chosen(request: PlanRequest, plan_as_asked: Planner) -> Plan:
 
 
 def _may_suit_visits(request: PlanRequest) -> bool:
-    """Sketched passes keep what a parent or a frozen backbone knows, and win on small models and with BatchNorm."""
+    """Sketched passes keep what a frozen backbone knows, and win on small models and with BatchNorm."""
     layout, trained = request.layout, request.layout.plain.trained
-    has_good_start = request.parent or trained < (1 - FROZEN_SHARE) * layout.size
+    is_frozen = trained < (1 - FROZEN_SHARE) * layout.size
     has_statistics = any(tensor.name.endswith("running_var") for tensor in layout.tensors)
     is_large = len(request.sites) >= MANY_SITES and trained >= LARGE_VALUES
-    return is_large and not (has_good_start or has_statistics)
+    return is_large and not (is_frozen or has_statistics)
 
 
 def _with_ample_turns(request: PlanRequest, usual: Plan, plan_as_asked: Planner) -> Plan:

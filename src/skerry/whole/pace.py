@@ -21,6 +21,7 @@ FEWEST_VISITS = 650  # fewer get only their share of the decay, since their step
 EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: for how long a rate is on trial, and the latest that one can fail
 LOST_GAIN = 0.25  # of what the loss had fallen by. A smaller rise is no harm, however near to 0 the loss was
+BY_HEART = 3.0  # the withheld loss over the trained one, at which few rows are replacing what a parent knew
 SETTLING_LAPS = 1.3  # until the losses that members report are those of a new attempt
 FIRST_LAPS = 0.3  # whose losses are taken together as the first
 RETREAT_VISITS = 3  # since a block may miss one
@@ -70,7 +71,8 @@ class Attempt(Struct, frozen=True, array_like=True):
     def after(self, settings: PaceSettings, reports: Sequence[Report], laps: float, progress: float) -> "Attempt":
         """With a visit's roll call, which has this share of the fleet.
 
-        It fails if its trained loss rises early on, or if its withheld loss is far above the average's.
+        It fails if its trained loss rises early on, or if its withheld loss is far above the average's. The first from
+        a parent also fails if it soon knows its rows by heart, since a new class makes any model beat the average.
         """
         losses = [trained if trained.rows else withheld for trained, withheld, _ in reports]
         now = replace(self, visits=self.visits + 1, laps=self.laps + laps * any(each.rows for each in losses))
@@ -85,7 +87,9 @@ class Attempt(Struct, frozen=True, array_like=True):
         first, lowest = self.extremes or (loss, loss)
         has_risen = loss - lowest > max(settings.harm * abs(lowest), LOST_GAIN * (first - lowest))
         is_worse = gain.first > (1 + settings.harm + gain.chance) * gain.second > 0
-        if is_worse or (has_risen and progress < self.start + TRIAL):
+        is_by_heart = gain.first > (BY_HEART + gain.chance) * loss * gain.rows > 0
+        is_too_bold = has_risen or (is_by_heart and settings.has_parent and not self.number)
+        if is_worse or (is_too_bold and progress < self.start + TRIAL):
             return Attempt(self.number + 1, progress, laps=-SETTLING_LAPS)
         return replace(now, extremes=(first, min(lowest, loss)))
 

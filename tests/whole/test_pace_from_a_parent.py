@@ -1,0 +1,27 @@
+import pytest
+
+from skerry.formats.whole import PaceSettings
+from skerry.whole.pace import Attempt, Loss
+
+FIRST, NEXT = PaceSettings(), PaceSettings(has_parent=True)
+VISITS = 400
+
+
+def retreats(settings, overfit, since=0.0):
+    """The average lacks a new class, so its loss is far above any other."""
+    attempt = Attempt()
+    for progress in (visit / VISITS for visit in range(VISITS)):
+        withheld = 8.0 * (overfit if progress >= since else 1)
+        attempt = attempt.after(settings, [(Loss(80.0, 800), Loss(withheld, 80), Loss(800.0, 80))] * 30, 0.1, progress)
+    return attempt.number
+
+
+def test_rate_and_decay_begin_at_a_third_and_a_retreat_leaves_enough_to_learn():
+    usual, gentle = (Attempt().pace(settings, 6.0, 0.05, 1 / VISITS) for settings in (FIRST, NEXT))
+    assert (gentle.rate, gentle.decay) == pytest.approx((usual.rate / 3, usual.decay / 3))
+    assert Attempt(1, visits=9).pace(NEXT, 6.0, 0.05, 1 / VISITS).rate == pytest.approx(usual.rate / 9)
+
+
+def test_passes_that_soon_know_a_months_rows_by_heart_go_back_once():
+    assert retreats(NEXT, overfit=10) == 1
+    assert retreats(NEXT, overfit=2) == retreats(NEXT, overfit=10, since=0.3) == retreats(FIRST, overfit=10) == 0
