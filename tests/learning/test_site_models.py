@@ -5,7 +5,6 @@ from functools import cache
 
 import pytest
 import torch
-from msgspec.structs import replace
 from torch import nn
 
 from skerry.formats.plan import TrainingPlan
@@ -115,10 +114,6 @@ def test_a_site_like_the_fleet_keeps_the_final_model(tmp_path):
     assert site.state is None and "no gain beyond chance" in site.outcome.reason and site.outcome.rows > 100
 
 
-def test_held_out_rows_that_get_worse_outvote_the_withheld_ones(tmp_path):
-    assert Site(tmp_path, more="def site_heldout(site): return rows([0, 1], 4, -0.2, 300)").state is None
-
-
 @pytest.mark.parametrize("size", [1e-4, 1e4])
 def test_the_size_of_a_tasks_loss_does_not_matter(tmp_path, size):
     more = f"def loss(model, batch): return {size} * nn.functional.cross_entropy(model(batch[0]), batch[1])"
@@ -178,10 +173,24 @@ def test_other_kinds_of_model_take_their_steps(name, monkeypatch):
     assert not all(map(torch.equal, model.parameters(), final.parameters()))
 
 
+def kept(metric, *false_alarms):
+    """Of sets of 1,000 rows with two faults, each with the false alarms before tuning and after it."""
+    labels, training = (
+        torch.tensor([1] * 2 + [0] * 998)[:, None],
+        TrainingPlan(None, 32, 1.0, metric=Metric.named(metric)),
+    )
+
+    def trial(count):
+        return Trial(1.0, [], [Prediction((torch.arange(1000) < 2 + count).long()[:, None], labels, 2)])
+
+    summing = Summing(0, 1000, 1000, "classes", training.metric)
+    sets = [summing.sums({"average": trial(before), "final": trial(after)}) for before, after in false_alarms]
+    return choosing._outcome(sets, [], training).kept
+
+
 def test_fewer_false_alarms_are_no_gain_in_balanced_accuracy_while_a_fault_has_two_rows_to_judge_by():
-    labels, training = torch.tensor([1] * 2 + [0] * 998)[:, None], TrainingPlan(None, 32, 1.0)
-    guesses = {"final": labels, "average": (torch.arange(1000) < 22).long()[:, None]}
-    tried = {name: Trial(1.0, [], [Prediction(each, labels, 2)]) for name, each in guesses.items()}
-    for name, kept in ("accuracy", "tuned"), ("balanced_accuracy", "final"):
-        sums = Summing(0, 1000, 1000, "classes", metric := Metric.named(name)).sums(tried)
-        assert choosing._outcome([sums], [], replace(training, metric=metric)).kept == kept
+    assert (kept("accuracy", (20, 0)), kept("balanced_accuracy", (20, 0))) == ("tuned", "final")
+
+
+def test_a_set_of_rows_that_gets_worse_outvotes_the_other_but_one_row_does_not():
+    assert (kept("accuracy", (100, 0), (0, 4)), kept("accuracy", (100, 0), (0, 1))) == ("final", "tuned")
