@@ -163,3 +163,19 @@ def test_a_member_that_is_left_out_has_no_share_until_its_rows_are_mended():
     assert set(first.shares) == set(sound) - {3} and "labels" in first.left_out[3].evidence
     second = steer(WholeSettings(), first, sound, 0.6, 0.01)
     assert set(second.shares) == set(sound) and not second.left_out
+
+
+MASKING = {
+    "picked": lambda outputs, targets: nn.functional.mse_loss(outputs[targets != -999], targets[targets != -999]),
+    "by hand": lambda outputs, targets: ((outputs - targets).square() * (targets != -999)).mean(),
+}
+
+
+@pytest.mark.parametrize(("how", "sign"), [("picked", 1), ("picked", -1), ("by hand", 1)])
+def test_codes_that_the_loss_masks_neither_leave_a_site_out_nor_hide_its_sign(how, sign):
+    torch.manual_seed(0)
+    objective = Objective("quantities", lambda model, batch: MASKING[how](model(batch[0]), batch[1]))
+    targets = knowing()(features := torch.randn(8, 256, 8)).detach() + torch.randn(8, 256, 6)
+    targets[0] = (sign * targets[0]).masked_fill(torch.rand(256, 6) < 0.1, -999)
+    fits = [fit_of(objective, knowing(), [batch], 48) for batch in zip(features, targets, strict=True)]
+    assert [each.fault for each in left_out(dict(enumerate(fits)), 0.5).values()] == ["sign"] * (sign < 0)

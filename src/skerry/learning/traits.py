@@ -29,7 +29,7 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
         drawn = islice(shuffled(data, rows // count, [site.seed]), row_count(data) // (rows // count))
         batches = list(islice(drawn, count))
         with shift.applied():
-            fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS)
+            fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS, only_names=True)
         found = Traits(fit and replace(fit, features=b""))  # readings are for peers, and not for the observer
         parts = [(arguments[0], targets) for arguments, targets in filter(None, map(split, batches))]
         features, targets = map(torch.cat, zip(*parts, strict=True))

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.nn import functional
 
-from skerry.data.batches import for_model
+from skerry.data.batches import IGNORED, for_model
 from skerry.data.devices import tolerated
-from skerry.data.nested import leaves
-from skerry.tasks.objective import Objective, class_axis, split
+from skerry.data.nested import leaves, with_leaves
+from skerry.tasks.comparisons import Compared
+from skerry.tasks.objective import Objective, class_axis, compared, split
 from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit, columns_of
 
@@ -30,24 +31,37 @@ def fit_of(
     least_rows: int,
     enough_rows: int = ENOUGH_ROWS,
     unseen: Any = None,
-    seen: Iterator[Tensor] | None = None,
+    seen: Iterator[tuple[Tensor, Compared]] | None = None,
+    *,
+    only_names: bool = False,
 ) -> Fit | None:
     """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
 
     If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
     `unseen` is a batch of withheld rows. `seen` has the outputs for each batch in turn, if a loop has run the model.
+    An unknown loss may mask or rescale quantities, so it gets a fit only where that `only_names` a site.
     """
-    forward = model if seen is None else lambda *_: next(seen)
+
+    def lined_up(batch: Any) -> tuple[Tensor, Tensor, Tensor]:
+        (arguments, targets), own = split(batch), objective.own_loss  # type: ignore[misc]
+        outputs, how = next(seen) if seen else compared(own, model, batch) if own else (model(*arguments), Compared())
+        if not (how or only_names or objective.is_declared) and objective.kind == "quantities":
+            raise LookupError("the loss is not seen to compare the outputs with the targets")
+        if how and how.ignored is not None and how.ignored.any():
+            targets, gap = (targets.double(), math.nan) if how.axis is None else (targets.long(), IGNORED)
+            targets = targets.cpu().masked_fill(how.ignored, gap)
+        return _lined_up(objective, arguments[0], outputs, targets)
+
     with tolerated(), evaluating(model):
         parts, readings, rows, labels = [], [], 0, Counter[int]()
         for batch in batches if objective.kind else ():
-            arguments, targets = split(for_model(batch, model))  # type: ignore[misc]
+            arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
             has_enough, rows = rows >= max(least_rows, enough_rows), rows + len(targets)
             if has_enough:
                 are_rare = targets != labels.most_common(1)[0][0]
-                arguments, targets = [arguments[0][are_rare]], targets[are_rare]
+                batch, targets = with_leaves(batch, (each[are_rare] for each in batch)), targets[are_rare]
             if len(targets):
-                parts.append(_lined_up(objective, arguments[0], forward(*arguments), targets))
+                parts.append(lined_up(batch))
             if objective.kind == "quantities":
                 readings.append(_readings(arguments, len(targets)))
             if objective.kind == "classes" and targets.ndim == len(arguments) == 1 and torch.is_tensor(arguments[0]):
@@ -62,8 +76,7 @@ def fit_of(
             if fit and objective.kind == "quantities":
                 fit = replace(fit, features=_summed_up(torch.cat(readings)))
             if fit and unseen is not None:
-                arguments, targets = split(for_model(unseen, model))  # type: ignore[misc]
-                loss = objective.of_outputs(*_lined_up(objective, None, forward(*arguments), targets)[1:])
+                loss = objective.of_outputs(*lined_up(for_model(unseen, model))[1:])
                 fit = replace(fit, fails_unseen=bool(loss > fit.constant))
             return fit
     return None

@@ -149,7 +149,7 @@ class LoopGradients:
                 break
         unseen, watch = [] if self.is_sampled else self._steering[:1], LoopOutputs()
         yield from self._withheld_losses(batches + unseen, watch.watching(self._model))
-        outputs = [each for each, _, _ in watch.of(batches + unseen)]
+        outputs = [(each, how) for each, _, how in watch.of(batches + unseen)]
         self._is_measurable = bool(outputs) or not all(map(_is_whole, batches + unseen))
         if not outputs:
             return None
