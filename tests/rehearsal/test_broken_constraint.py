@@ -1,7 +1,7 @@
 """An average that breaks a unit norm does not pass as a good model, even where nobody has held-out rows."""
 
 from skerry.verify.verify import verify
-from tests.rehearsal.rehearsals import Rehearsal
+from tests.rehearsal.rehearsals import Rehearsal, skerry
 
 TASK = """
 import torch
@@ -21,3 +21,5 @@ def test_verify_fails_an_average_that_breaks_its_norm_without_any_held_out_rows(
     (path := tmp_path / "task.py").write_text(TASK)
     run = Rehearsal(tmp_path, sites=4, run={"task": str(path)}, training={"steps": 64}, merge={"align": False})
     assert "constraints" in [each.name for each in verify(run.out).use if each.status == "failed"], run.process.stderr
+    status = skerry("status", run.out / "sites" / "site-0").stdout
+    assert "project(model) would move" in status and "held-out" not in status

@@ -114,4 +114,5 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
 
 def numbers(scores: Scores) -> dict[str, float]:
     """The scores that are single, finite numbers."""
-    return {name: value for name in scores if name != "rows" and (value := Metric.named(name).of(scores)) is not None}
+    names = (name for name in scores if name not in ("rows", BREACH))
+    return {name: value for name in names if (value := Metric.named(name).of(scores)) is not None}

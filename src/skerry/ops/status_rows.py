@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from skerry.daemon.snapshot import Snapshot
 from skerry.fleet.units import format_bytes, format_duration, list_names
 from skerry.formats.plan import Plan
-from skerry.formats.score import describe_scores
+from skerry.formats.score import BREACH, describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, is_overdue, needs, problems
 from skerry.verify.wording import NO_GAIN, Row, describe_losses, grouped, seal_rows
@@ -51,6 +51,8 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         earlier = points[: -1 : max(1, len(points) // 4)]
         over_time = " → ".join(map(trainer.metric.format, [*earlier, trainer.score]))
         yield "Score", f"{trainer.metric.words} {over_time} of this site's own model"
+    if share := (snapshot.score or {}).get(BREACH):
+        yield "Problem", f"project(model) would move a tensor of the final model by {share:.1%} of its norm"
     if own := site.site_model:
         yield "Site model", "; ".join(filter(None, (own.words, own.figures)))
     elif plan.training.personalise and site.model_digest:
