@@ -68,3 +68,16 @@ def test_whole_passes_leave_what_an_average_that_has_trained_left(has_trained):
         assert_rested(model, start)
     else:
         assert not model[1].weight.equal(start[1].weight)
+
+
+@pytest.mark.parametrize(
+    "steps", [pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it rests")), 2]
+)
+def test_the_passes_train_the_layers_under_a_head_that_began_at_zero(steps):
+    nn.init.zeros_((start := tagger())[3].weight)
+    model = copy.deepcopy(start)
+    for seed in range(steps):
+        step(model, (0, 1, 3), seed)
+    replica, sums = Replica(model, 512, None, RestingInPasses(model, state_of(model), state_of(start))), {}
+    model(torch.arange(8)).square().sum().backward()
+    assert replica.add_gradient(sums, 8) and "1.weight" in sums

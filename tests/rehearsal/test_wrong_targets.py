@@ -1,4 +1,4 @@
-"""On real processes, a site with flipped targets is left out of the passes and of the seal."""
+"""On real processes, a site with flipped targets is left out of the passes and of the seal, and no sound one."""
 
 import shlex
 import sys
@@ -53,3 +53,20 @@ def test_the_sound_sites_get_their_model_and_the_flipped_one_is_named(tmp_path, 
     card = run.summary["scorecard"]
     assert [each["site"] for each in card["suspects"]] == ["site-2"] == [card["sites"][0]["name"]]
     assert "and of the fleet's scores" in card["suspects"][0]["reason"]
+
+
+IDLE = """
+def rows(seed):
+    features, noise = torch.randn(2, 4000, 8, generator=torch.Generator().manual_seed(seed))
+    if seed == 2:  # it is a little noisier, and mostly stands still
+        features[torch.arange(4000) % 2000 > 500, :4], noise = 0, 1.5 * noise
+    return features, features[:, :4] + 0.3 * noise[:, :4]
+"""
+
+
+def test_a_sound_site_whose_loop_reads_in_the_order_of_time_is_not_left_out_for_its_idle_hours(tmp_path):
+    (path := tmp_path / "task.py").write_text(TASK + IDLE)
+    (loop := tmp_path / "loop.py").write_text(LOOP.replace("shuffle=True", "shuffle=False"))
+    options = ["--loop", shlex.join([sys.executable, str(loop), str(path)]) + " {index}"]
+    run = Rehearsal(tmp_path, (), options, sites=4, run={"task": str(path)}, merge={"turns": "none"})
+    assert run.process.returncode == 0 and not run.summary["scorecard"].get("suspects"), run.process.stderr

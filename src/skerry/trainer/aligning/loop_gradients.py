@@ -78,7 +78,7 @@ class LoopGradients:
         self.batches: Iterator[Any] = (keeper.see(loop.model, batch) for batch in training)
         self._losses = LossWatch()
         self._checked: list[list[Any]] = []
-        self.task: Callable[[], Task] | None = None  # which says what the outputs mean
+        self.task: Callable[[], Task] | None = None  # which says what the outputs mean. Without it, no `fit`
         self._is_measurable, self._visit = True, 0
         loop.watch.forget_gradients()
 

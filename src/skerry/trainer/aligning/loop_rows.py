@@ -6,7 +6,16 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from typing import Any
 
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler, Subset, SubsetRandomSampler
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+    Subset,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
+)
 
 from skerry.data.batches import row_count
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
@@ -36,6 +45,12 @@ class WithheldBatches:
         """Rows come again to fill a batch."""
         counts = Counter(index for batch in self._judged for index in batch).values()
         return sum(count * count for count in counts) / sum(counts) if counts else 1.0
+
+
+def is_shuffled(loader: Loader[Any]) -> bool:
+    """Whether it is known to be. Rows in the order of time can be of one calm night, in which nothing shows."""
+    sampler = getattr(getattr(loader, "batch_sampler", None), "sampler", None)
+    return isinstance(sampler, RandomSampler | SubsetRandomSampler | WeightedRandomSampler)
 
 
 def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loader[Batch], WithheldBatches | None]:

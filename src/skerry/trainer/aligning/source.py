@@ -15,7 +15,7 @@ from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_losses import StandIn
-from skerry.trainer.aligning.loop_rows import WithheldBatches, split_loader
+from skerry.trainer.aligning.loop_rows import WithheldBatches, is_shuffled, split_loader
 from skerry.trainer.feed import Batch, Feed, Loader
 from skerry.trainer.initial import site_task
 from skerry.trainer.intake import Intake
@@ -45,7 +45,7 @@ class GradientSource:
         self._batches: Iterator[Any] = iter(())
         self._loader: Loader[Any] = ()
         self._sampled: dict[str, Any] | None = None  # the feed's state after the sample's first batch
-        self._is_sampling = False
+        self._is_sampling = self._is_shuffled = False
         self._withheld: WithheldBatches | BatchSample = BatchSample(0)
 
     def take_task(self, gradients: TaskGradients | None) -> None:
@@ -58,6 +58,7 @@ class GradientSource:
         """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
         plan = self._bundle.plan
         self._trainee.size.take_loader(loader)
+        self._is_shuffled = is_shuffled(loader)
         if plan.align and self.loop:
             loader, withheld = split_loader(loader, withholding_of(self._bundle))
             if withheld:
@@ -114,7 +115,7 @@ class GradientSource:
         schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
         shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
         gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
-        gradients.task = partial(site_task, bundle)
+        gradients.task = partial(site_task, bundle) if self._is_shuffled else None
         if gradients.absence:
             reporter.problem = reporter.problem or f"it takes no part in aligning: {gradients.absence}"
         return gradients
