@@ -111,6 +111,15 @@ Where one site of four has flipped targets, the best model for all rows has half
 Comparing fits anew at the seal needs no memory, but would silence a sound site that the candidate has forgotten, which is the one that the seal must hear.
 So the site counts the passes that left it out (`learning/influence/pass_record.py`), and stores that count.
 
+## Sound sites that read as unrelated
+
+Each is one site among four real nodes, in one run.
+
+| The site | Before 82b8e7c | With it | Remedy |
+| --- | --- | --- | --- |
+| A tenth of its targets are -999, which the loss masks | R² 96.1 | 88.1, and left out of 102 of 123 passes | The fit skips what the loss is seen to mask: 96.0. A loss that is not seen into leaves no site with quantities out: 96.2 |
+| Its loop reads in the order of time, and it is mostly idle | 86.4 | 86.3, named, and left out of 60 of 130 | Only a `DataLoader` that shuffles is measured |
+
 ## Left open
 
 - One site of four with a flipped sensor still ruins a small fleet.

@@ -21,3 +21,6 @@ A resting layer still takes its share of the bytes, which a frozen one does not.
 
 **What it does not cover.** Single values that a hook keeps without a gradient need `project`: a bit for each value would cost more than a round of gossip.
 Weight decay is training, so it wakes a padding row that is not zero. Scales are still folded into a randomly initialised first or last layer.
+
+One step under a head that begins at zero moves only the head, so the passes hold the rest: 66.7 for 97.8 on four real nodes with Adam and `steps = 1`.
+The default optimizer scored 97.9 there, and so did 16 steps of SGD at a rate of 1e-4.

@@ -237,6 +237,17 @@ def test_a_fleet_in_which_all_were_cut_off_makes_room_for_a_code(first):
     assert all(site.mixer.may_contribute and unexplained(site, wind(-9999, 0)) < 0.1 for site in sites)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two that have met keep their scales")
+def test_most_of_a_fleet_is_not_refused_for_a_code_that_two_early_sites_lack():
+    sites = trained(*[wind(-9999, 0)] * 2, *[wind(-9999, 0.4)] * 4, rounds=())
+    for round in range(55):
+        play(sites[:2], [round])
+        for site in sites[2:]:
+            train(site, round)
+    play(sites, range(55, 100))
+    assert all(site.mixer.may_contribute and unexplained(site, wind(-9999, 0)) < 0.1 for site in sites)
+
+
 def test_sites_that_had_stopped_asking_soon_follow_scales_that_move_in_mid_run():
     sites = meeting_in(45, wind(-9999, 0), wind(-9999, 0.4), end=57)
     assert all(np.array_equal(scales(site), scales(sites[3])) for site in sites)
