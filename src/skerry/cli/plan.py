@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from skerry.cli.importing import import_torch
 from skerry.cli.options import budget_option, fleet_argument, json_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.cells import KEEPERS
@@ -30,7 +31,8 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
     fleet = load_fleet(fleet_path, sites=sites)
     if budget is not None:
         fleet = with_budget(fleet, budget)
-    from skerry.tasks.model import describe_run  # importing torch takes seconds, so check the file first
+    import_torch()  # which is slow, so the file is checked first
+    from skerry.tasks.model import describe_run
     from skerry.validation.checks import check_fleets_cuts
 
     plan = make_plan(fleet, *describe_run(fleet))

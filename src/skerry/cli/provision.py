@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from skerry.cli.importing import import_torch
 from skerry.cli.options import fleet_argument, json_option, out_option
 from skerry.cli.output import print_json
 from skerry.fleet.bundle import IDENTITY_DIR
@@ -29,6 +30,7 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     same plan and the same keys, and leaves every site's state as it is. Once a run has begun, its plan cannot change.
     """
     fleet = load_fleet(fleet_path)
+    import_torch()
     earlier, record = last_record(fleet), present_run(fleet, out)
     provision(fleet, record, out, replace)
     plan = record.plan

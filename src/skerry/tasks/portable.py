@@ -14,7 +14,8 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils._python_dispatch import TorchDispatchMode
+
+from skerry.tasks.dispatch import EagerMode
 
 INEXACT = frozenset(
     {"pow", "exp", "expm1", "log", "log1p", "sin", "cos", "tanh", "sigmoid", "erfinv", "sqrt", "rsqrt"}
@@ -24,11 +25,11 @@ RANGES = frozenset({"linspace", "logspace", "arange"})
 QR_GRID = 2.0**-18  # QR's errors are absolute, so its small entries need a coarser rounding than float32's
 
 
-class PortableArithmetic(TorchDispatchMode):
+class PortableArithmetic(EagerMode):
     """Within this context, in this thread, torch's results depend on the seed and not on the machine."""
 
     def __init__(self, seed: int) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
+        super().__init__()
         self._random = np.random.Generator(np.random.PCG64(seed))
 
     def __torch_dispatch__(

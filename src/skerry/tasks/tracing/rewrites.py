@@ -10,10 +10,10 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from skerry.data.attached import Attached
+from skerry.tasks.dispatch import EagerMode
 from skerry.tasks.tracing.passes import Call, calls_of, trial_pass
 
 _TABLES = (nn.Embedding, nn.EmbeddingBag)
@@ -55,9 +55,9 @@ def rewritten_weights(model: nn.Module, calls: Iterable[Call], batch: Any) -> se
     return {w for w, old in before.items() if _memory(old) in watch.written or _memory(old) != _memory(w)}
 
 
-class _WriteWatch(TorchDispatchMode):
+class _WriteWatch(EagerMode):
     def __init__(self) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
+        super().__init__()
         self.written: set[int] = set()
 
     def __torch_dispatch__(

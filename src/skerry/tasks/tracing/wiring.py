@@ -138,7 +138,9 @@ class Wiring:
 def _slopes(tensor: Tensor, weights: Tensor, leaves: Sequence[Tensor]) -> Sequence[Tensor | None]:
     if not (tensor.requires_grad and leaves):
         return [None] * len(leaves)
-    return torch.autograd.grad(tensor, leaves, weights.to(tensor), retain_graph=True, allow_unused=True)
+    with torch.enable_grad():
+        total = (tensor * weights.to(tensor)).sum()  # given the weights, `grad` would import SymPy
+    return torch.autograd.grad(total, leaves, retain_graph=True, allow_unused=True)
 
 
 def _feed(plain: Tensor, numbered: Tensor, columns: int) -> Feed | None:
