@@ -13,9 +13,10 @@ def test_rounding_costs_the_bits_that_the_allotment_counts_on():
 
 
 @pytest.mark.parametrize("shape", ["spread", "one spike"])
-def test_a_small_difference_between_large_values_is_recovered(shape):
+@pytest.mark.parametrize("size", [5000, coding.LONGEST + 1])
+def test_a_small_difference_between_large_values_is_recovered(shape, size):
     random = np.random.default_rng(0)
-    ours, difference = 1000 * random.normal(size=5000), random.normal(size=5000)
+    ours, difference = 1000 * random.normal(size=size), random.normal(size=size)
     if shape == "one spike":
         difference[1:] = 0
     gaps = np.array([typical(difference)])

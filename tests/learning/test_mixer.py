@@ -1,4 +1,5 @@
 import copy
+import gc
 import random
 
 import pytest
@@ -32,6 +33,19 @@ def test_exchanges_bring_sites_together_and_keep_their_mean():
         play_round([a.mixer, b.mixer], round)
     assert distance(a, b) < 0.1 * before
     assert torch.allclose((a.weights + b.weights) / 2, mean, atol=1e-5)
+
+
+def test_a_mixer_at_rest_holds_no_copy_of_the_weights_and_still_reports():
+    def copies():
+        return sum(type(each) is torch.Tensor and each.shape == (397, 397) for each in gc.get_objects())
+
+    _, sites = apart(mlp(397))
+    play_round([site.mixer for site in sites], 0)
+    reports = [site.mixer.report() for site in sites]
+    assert copies()
+    for site in sites:
+        site.mixer.rest()
+    assert not copies() and [site.mixer.report() for site in sites] == reports
 
 
 def test_a_difference_in_one_direction_goes_in_a_few_exchanges():

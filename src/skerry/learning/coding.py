@@ -26,6 +26,7 @@ STEP = 0.8  # of plain rounding, as a share of the values' typical size
 FOLDED_BITS = 3.6  # what a value costs, either way
 ROUNDED_BITS = 2.5
 BLOCK = 64  # a transform's length is a multiple of this, which keeps it quick
+LONGEST = 2**19  # of one transform, which can take 20 times the memory of its values
 TINY = 1e-20
 
 
@@ -88,10 +89,13 @@ class Measurement:
 
     def __init__(self, arrays: Sequence[Values], gaps: Values, seed: int) -> None:
         self._shapes, self._gaps = [a.shape for a in arrays], np.maximum(gaps, TINY).astype(np.float64)
-        flat = np.concatenate([a.ravel() / gap for a, gap in zip(arrays, self._gaps, strict=True)])
-        self._size = len(flat)
-        self._signs = np.random.default_rng([seed, 1]).integers(2, size=BLOCK * math.ceil(self._size / BLOCK)) * 2 - 1
-        self.values = _hartley(np.pad(flat, (0, len(self._signs) - self._size)) * self._signs)
+        self._size = sum(a.size for a in arrays)
+        flat = np.zeros(BLOCK * math.ceil(self._size / BLOCK))
+        self._signs = np.random.default_rng([seed, 1]).integers(2, size=len(flat)).astype(np.int8) * 2 - 1
+        for part, values, gap in zip(split(flat, self._shapes), arrays, self._gaps, strict=True):
+            np.divide(values, gap, out=part)
+        flat *= self._signs
+        self.values = _mixed(flat)
 
     def fold(self, scale: float = 1.0) -> bytes:
         """`scale` is the typical difference between the two sites' `values`."""
@@ -101,7 +105,7 @@ class Measurement:
         """Our arrays minus the peer's, and whether that was within reach. If not, it is noise of a bounded size."""
         theirs = np.frombuffer(_inflate(folded, len(self.values)), np.uint8)
         steps = _wrapped(self.values / _step(scale) - theirs + LEVELS / 2) - LEVELS / 2
-        parts = split((_hartley(steps * _step(scale)) * self._signs)[: self._size], self._shapes)
+        parts = split((_mixed(steps * _step(scale)) * self._signs)[: self._size], self._shapes)
         within_reach = typical(steps) < 0.9 * LEVELS / math.sqrt(12)  # what steps drawn at random would give
         return [(part * gap).astype(np.float32) for part, gap in zip(parts, self._gaps, strict=True)], within_reach
 
@@ -110,16 +114,29 @@ def _step(scale: float) -> float:
     return 2 * REACH * max(scale, TINY) / LEVELS
 
 
+def _mixed(values: Values) -> Values:
+    """Orthogonal, and its own inverse. Many values are mixed in place, as a table: by rows, and then by columns."""
+    if len(values) <= LONGEST:
+        return _hartley(values)
+    table = values.reshape(BLOCK, -1)
+    for lines in (*table, *np.array_split(table.T, BLOCK)):
+        lines[:] = _hartley(lines)
+    return values
+
+
 def _hartley(values: Values) -> Values:
-    """Orthogonal, and its own inverse."""
     half = np.fft.rfft(values, norm="ortho")
-    return np.concatenate([half.real - half.imag, (half.real + half.imag)[-2:0:-1]])
+    return np.concatenate(
+        [half.real - half.imag, (half.real + half.imag)[..., (values.shape[-1] - 1) // 2 : 0 : -1]], -1
+    )
 
 
 def _wrapped(steps: Values) -> Values:
     """Modulo the levels, and ten times as fast as NumPy's remainder."""
     turns: Values = np.floor(steps / LEVELS)
-    return steps - LEVELS * turns
+    turns *= -LEVELS
+    turns += steps
+    return turns
 
 
 def split(flat: Values, shapes: Sequence[tuple[int, ...]]) -> list[Values]:

@@ -112,6 +112,7 @@ class Codec:
             allowed = [needed_step(*each, self._bits) for each in tensors] if is_short else planned
             rounding = Rounding(band, state, initial, seed, allowed)
             segments, taken = rounding.segments(weight, grid_weight, room_bytes, most_bytes)
+            del rounding  # which holds as much as the model
             steps = np.clip(taken, planned, allowed).tolist()
             _check(
                 band, segments, weight, state, initial, {t.name: s for t, s in zip(band.tensors, steps, strict=True)}

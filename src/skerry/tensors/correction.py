@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.tensors import rice
+from skerry.tensors import band, rice
 from skerry.tensors.band import difference, move_floats
 from skerry.tensors.masks import undecayed
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
@@ -90,11 +90,14 @@ class _Grid:
 
     def __init__(self, tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], largest: int) -> None:
         self._now, self._before = undecayed(now, before).reshape(-1), before.reshape(-1)
-        changes = difference(self._now, self._before, np.float32)
-        self._peak, self.moved = float(np.abs(changes).max()), int(np.count_nonzero(changes))
-        if not math.isfinite(self._peak):
-            raise ValueError(f"{tensor.name} is not finite")
-        self._spread = math.sqrt(np.einsum("i,i", changes, changes, dtype=np.float64) / max(1, self.moved))
+        self._peak, self.moved, squares = 0.0, 0, 0.0
+        for after, start in band.chunks(self._now, self._before):
+            changes = difference(after, start, np.float32)
+            if not math.isfinite(peak := float(np.abs(changes).max())):
+                raise ValueError(f"{tensor.name} is not finite")
+            self._peak, self.moved = max(self._peak, peak), self.moved + int(np.count_nonzero(changes))
+            squares += np.einsum("i,i", changes, changes, dtype=np.float64)
+        self._spread = math.sqrt(squares / max(1, self.moved))
         self._extra_bits = min(max(0.0, math.log2(largest / tensor.size) / 2), _MOST_EXTRA_BITS)
         self._fixed_bits = _fixed_bits(tensor)
         self._bounds = (float(np.nanmin(self._now)), float(np.nanmax(self._now))) if self.moved else (0.0, 0.0)

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors import rice
-from skerry.tensors.band import Arrays, Band, chunks
+from skerry.tensors.band import Arrays, Band, chunks, move_floats
 from skerry.tensors.planes import MalformedPiece, Segment
 from skerry.tensors.state import State
 
@@ -86,7 +86,12 @@ class GridBand(Band):
         return self.add_parts(piece, sums, ())
 
     def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays:
-        flat = self.blank(np.dtype(np.float64))
+        """Each piece goes straight into the result. Pages of a type's band that are never written take no memory."""
+        types = np.array([tensor.dtype for tensor in self.tensors])
+        flats, state = {dtype: self.blank(np.dtype(dtype)) for dtype in set(types.tolist())}, {}
+        for tensor, start in zip(self.tensors, self._bounds, strict=False):
+            state[tensor.name] = flats[tensor.dtype][start : start + tensor.size].reshape(tensor.shape)
+            state[tensor.name][...] = initial[tensor.name]
         starts = [initial[tensor.name].reshape(-1) for tensor in self.tensors]
         units = [fade_unit(values) for values in starts]
         for piece, total in enumerate(totals):
@@ -100,9 +105,11 @@ class GridBand(Band):
                 tensor, part = share.tensors[index], slice(ends[index] - share.lengths[index], ends[index])
                 before = starts[tensor].take(share.places[part] - self._bounds[tensor]).astype(np.float64)
                 changes[part] += float(fades[index]) * spacings[index] * units[tensor] * before
-            flat[share.places] = changes
-        flat /= total_weight
-        return self.moved(initial, flat)
+            changes /= total_weight
+            for dtype, flat in flats.items():
+                own = (types[share.tensors] == dtype).repeat(share.lengths) if len(flats) > 1 else slice(None)
+                flat[share.places[own]] = move_floats(flat.take(share.places[own]), changes[own])
+        return state
 
 
 def fade_unit(initial: NDArray[Any]) -> float:

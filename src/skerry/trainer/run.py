@@ -377,6 +377,7 @@ class Run(Recording):
         return "aligning" if self._follower.is_due else "done"
 
     def _align(self, *, loop_is_running: bool) -> Generator[Any, None, None]:
+        self._trainee.mixer.rest()
         initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         if self._follower.is_due:
             if not self._inbox.finished:

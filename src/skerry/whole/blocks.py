@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.tensors.addends import Values
-from skerry.tensors.masks import Flags, masks_in
+from skerry.tensors.masks import Flags, masks_in, unmasked
 
 Kind = Literal["matrix", "table", "vectors", "statistics"]
 Arrays = Mapping[str, NDArray[Any]]
@@ -77,8 +77,8 @@ def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Colle
     """
     shapes = {name: _as_matrix(values.shape) for name, values in base.items() if values.size}
     masks = {name: mask for name in shapes if (mask := masks_in(base[name])) is not None}
-    free = {name: ~masks[name] if name in masks else np.ones(base[name].shape, bool) for name in shapes}
-    spreads = {name: spread(base[name][free[name]].astype(np.float32)) for name in shapes}
+    free = {name: ~masks[name] if name in masks else np.broadcast_to(True, base[name].shape) for name in shapes}
+    spreads = {name: spread(unmasked(base[name], masks.get(name)).astype(np.float32, copy=False)) for name in shapes}
     matrices = [name for name, shape in shapes.items() if min(shape) > 1 and name not in statistics]
     small = SMALL_SHARE * sum(map(math.prod, shapes.values()))
     blocks: list[Block] = []
@@ -91,8 +91,8 @@ def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Colle
         blocks.append(Block(len(blocks), kind, tuple(pieces), values, marked, column, fineness))
 
     for name in matrices:
-        shape = shapes[name]
-        size = max(min(spreads[name], _usual(base[name][free[name]])), LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
+        shape, usual = shapes[name], _usual(unmasked(base[name], masks.get(name)))
+        size = max(min(spreads[name], usual), LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
         fineness = END_FINENESS if name in (matrices[0], matrices[-1]) and math.prod(shape) < small else 1
         for there in itertools.product(_parts(shape[0], side), _parts(shape[1], side)):
             rows, columns = (each.stop - each.start for each in there)
@@ -117,7 +117,7 @@ def spread(values: Values) -> float:
 
 def _usual(values: NDArray[Any]) -> float:
     """The spread of a bell with their median size. A few large weights then do not lengthen the steps of all."""
-    return 1.5 * float(np.median(np.abs(values.astype(np.float32)))) if len(values) else 0.0
+    return 1.5 * float(np.median(np.abs(values, dtype=np.float32), overwrite_input=True)) if values.size else 0.0
 
 
 def _taken(pieces: Collection[Piece], shape: tuple[int, int], arrays: Arrays) -> Values:

@@ -197,6 +197,12 @@ class Mixer:
         rate = float(self._optimizer.param_groups[0].get("lr") or 0)
         self._outer_step.after_step(progress, rate, trust if momentum and not self.strides.is_held else 0.0)
 
+    def rest(self) -> None:
+        """Frees its copies of the weights, once the last checkpoint is made. No step or exchange may follow."""
+        self._outer_step.rest()
+        self.strides.rest()
+        self._drift.initial.clear()
+
     def stop(self) -> None:
         """Call when the model goes back to its user."""
         self.scales.stop()

@@ -50,6 +50,9 @@ class OuterStep:
         for block, anchor in self._anchors.items():
             anchor.copy_(block.matrix())
 
+    def rest(self) -> None:
+        self._corrections, self._anchors = {}, {}
+
     def after_step(self, progress: float, rate: float, trust: float) -> None:
         """`trust` is the share of the momentum to apply."""
         self._steps += 1

@@ -127,6 +127,9 @@ class Strides:
             self._strikes = MOST_STRIKES
             self.hold()
 
+    def rest(self) -> None:
+        self._starts = {}
+
     def state_dict(self) -> dict[str, Any]:
         heard = [[each.length, each.swelling, list(each.shares)] for each in self._heard]
         numbers = [self._longest, self._own_longest, self._strikes, self._takings]
