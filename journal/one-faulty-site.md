@@ -55,8 +55,8 @@ The gauge's bounds are 4 and 6. The nearest that a sound site came was 2.6 and 3
 - **Holding a site until it kept within 1.5 times its peers** never let go of a sound site that was merely the fastest. Holding it only to 3 times cost 6 points at a factor of 16. So it is held to 1.5, and let go below 3.
 - **Excusing a small gradient only as far as the loss is smaller** named a sound site with one easy class, on four real nodes. Its gradients were 9 times too small under label smoothing, and 48 times beside an L2 penalty, which was then scaled up too.
   Such a loss has a floor. Now a correction upwards begins only while the site's loss is no less than its peers'. The four cases of ÷ 16 and ÷ 65,536 above then scored 73.8, 74.2, 72.9 and 73.3, and were all named.
-- **Scaling small gradients up at all** is gone. When the passes drove the loss of four sound loops to 0, a few rows made each gradient, and one site's was multiplied by 27,000, or in another run by 250 million.
-  No bound on the loss tells that from a fault, so such a site is now only named, and not once its loss is under a hundredth of the first. The price is that the rows with ÷ above are back at "before".
+- **Scaling small gradients up at any loss.** When the passes drove the loss of four sound loops to 0, a few rows made each gradient, and one site's was multiplied by 27,000, or in another run by 250 million.
+  Deleting the rule (05b2fede) lost the case of ÷ 65,536 above. So it stays, but only while the site's loss is known, and over a hundredth both of the first and of 1. That is still a guess.
 - **200 times after a parent too** scaled a sound new site down 150 times, in loops on four real nodes: R² 92.6 on its rows, against 93.4 at 0d75ece, and it was named. A parent that knows the other sites well makes any ratio possible.
   The bound there is now 100,000, which still catches watts for kilowatts in a squared error. The site then scored 94.1. A smaller slip of units after a parent goes uncorrected.
 - **Measuring at every step** added a third to a step of `tiny`. It is now every fourth.

@@ -42,30 +42,14 @@ def gossip(sites, rounds=5):
 
 
 @pytest.mark.parametrize("peers", [2, 3, 9])
-@pytest.mark.parametrize("factor", [16, 65536])
+@pytest.mark.parametrize("factor", [16, 65536, 1 / 16, 1 / 65536])
 def test_only_the_faulty_layer_of_the_faulty_site_is_brought_back(factor, peers):
     sites = [Site((factor, 1)), *(Site() for _ in range(peers))]
     assert gossip(sites) == [0]
     assert sites[0].step() == pytest.approx([1, 1], rel=0.02)
     assert all(site.step() == [1, 1] for site in sites[1:])
     assert "a.weight to a.bias" in sites[0].gauge.suspicion
-    assert "too large" in sites[0].gauge.suspicion
-
-
-@pytest.mark.parametrize("peers", [2, 3, 9])
-@pytest.mark.parametrize("factor", [1 / 16, 1 / 65536])
-def test_a_tiny_gradient_is_named_but_never_made_larger(factor, peers):
-    sites = [Site((factor, 1)), *(Site() for _ in range(peers))]
-    assert gossip(sites) == [0]
-    assert [site.step() for site in sites] == [[factor, 1]] + [[1, 1]] * peers
-    assert "a.weight to a.bias" in sites[0].gauge.suspicion and "too small" in sites[0].gauge.suspicion
-
-
-@pytest.mark.parametrize("loss", [1e-8, math.nan])
-def test_a_tiny_gradient_is_no_suspect_once_the_fleets_loss_has_vanished(loss):
-    sites = [Site((1e-12, 1e-12), loss), *(Site((1e-7, 1e-7), loss) for _ in range(3))]
-    assert not gossip(sites)
-    assert sites[0].step() == pytest.approx([1e-12, 1e-12], abs=0, rel=1e-6)
+    assert ("too large" if factor > 1 else "too small") in sites[0].gauge.suspicion
 
 
 @pytest.mark.parametrize(
@@ -93,10 +77,17 @@ def test_a_site_whose_easy_rows_have_reached_the_floor_of_its_loss_is_left_alone
     assert sites[0].step() == pytest.approx([size, size])
 
 
-def test_a_site_with_a_small_gradient_stays_named_once_the_model_has_learned_its_rows():
+@pytest.mark.parametrize(("loss", "first_loss"), [(1e-8, 1), (1e-8, 1e-7), (1e-8, math.nan), (math.nan, 1)])
+def test_a_tiny_gradient_is_left_alone_if_the_fleets_loss_may_have_vanished(loss, first_loss):
+    sites = [Site((1e-12, 1e-12), loss, first_loss), *(Site((1e-7, 1e-7), loss, first_loss) for _ in range(3))]
+    assert not gossip(sites)
+    assert sites[0].step() == pytest.approx([1e-12, 1e-12], abs=0, rel=1e-6)
+
+
+def test_a_small_gradient_stays_corrected_once_the_model_has_learned_that_sites_rows():
     gossip(sites := [Site((1 / 256, 1), loss=2), Site(), Site(), Site()])
     sites[0].loss = 0.9
-    assert gossip(sites) == [0] and sites[0].step() == [1 / 256, 1]
+    assert gossip(sites) == [0] and sites[0].step()[0] > 0.9
 
 
 def test_an_idle_site_under_an_absolute_error_is_no_suspect():
@@ -143,7 +134,7 @@ def test_a_fault_that_begins_or_ends_lets_no_huge_gradient_through():
     for size in (65536, 1, 1 / 65536, 1):
         sites[0].sizes = size, 1
         held = [sites[0].step()[0] for _ in range(100)]
-        assert max(held[1:]) < 5 and held[-1] == pytest.approx(min(size, 1), rel=0.02)
+        assert max(held[1:]) < 5 and held[-1] == pytest.approx(1, rel=0.02)
 
 
 def test_a_restarted_site_goes_on_correcting():
@@ -168,7 +159,6 @@ def test_each_member_reads_the_others_from_one_sum(holds_own):
 FLEET = {"task": str(FOLDER / "clusters.py"), "sites": "4", "seed": "1", "steps": "512", "gossip": "100"}
 FLEET |= {"align.models": "100", "align.most_passes": "96"}
 LOOP = {"own_loop": "true", "optimizer": "adamw", "rate": "0.003"}
-TINY = {"fault": "all", "factor": "0.0000153"}
 
 
 @pytest.mark.parametrize(
@@ -176,7 +166,7 @@ TINY = {"fault": "all", "factor": "0.0000153"}
     [
         ({}, 72.9),
         ({"fault": "hidden", "factor": "16"}, 72.9),
-        pytest.param(TINY, 72.9, marks=pytest.mark.xfail(strict=True, reason="a small gradient is never made larger")),
+        ({"fault": "all", "factor": "0.0000153"}, 72.9),
         ({"fault": "hidden", "factor": "65536", "onset": "0.5"}, 72.9),
         ({"fault": "loss", "factor": "256", "onset": "0.5"}, 72.9),
         (LOOP | {"fault": "loss", "factor": "256"}, 71.4),
@@ -187,10 +177,6 @@ def test_one_faulty_site_of_four_costs_under_a_point_and_is_named(settings, soun
     figures, named = run_with(FLEET | settings)
     assert figures["balanced_accuracy"] > sound_score - 1
     assert {site for site, _ in named} == ({0} if "fault" in settings else set())
-
-
-def test_one_site_of_four_whose_gradients_are_tiny_is_named():
-    assert {site for site, _ in run_with(FLEET | TINY)[1]} == {0}
 
 
 @pytest.mark.parametrize("settings", [{}, {"own_loop": "true", "optimizer": "sgd", "rate": "0.001"}])

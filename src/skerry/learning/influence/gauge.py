@@ -1,12 +1,11 @@
-"""Finds the layers whose gradients are far larger than other sites', and brings them back to that size.
+"""Finds the layers whose gradients are out of all proportion to other sites', and brings them back to that size.
 
 A sound site's gradient can be a hundred times its peers', as when it alone has some class. But then so is its loss. So
 a larger loss excuses a gradient that is as many times larger. A loss that was just as much too large for the run's
-initial weights excuses nothing: it is in other units. Except in a classifier, a modest factor in all
-layers is excused too: an absolute error or a likelihood pulls hardest where rows are alike or precise.
-
-No gradient is ever made larger, since a sound one can be ever so small. A site whose gradients are tiny is only named,
-and only while the model is neglecting its rows: its loss is no less than its peers', and has not vanished.
+initial weights excuses nothing: it is in other units. A smaller loss excuses any small gradient: it may be at its
+floor, as with label smoothing, and the model is not neglecting those rows. Except in a classifier, a modest factor in
+all layers is excused too: an absolute error or a likelihood pulls hardest where rows are alike or precise.
+No gradient is too small if its loss is unknown or has vanished, since a few rows may then make all of it.
 
 All sizes are natural logarithms, and NaN where they are unknown.
 """
@@ -32,7 +31,7 @@ OTHER_UNITS = math.log(200)  # of a first loss: a site whose readings lie 12 spr
 OTHER_UNITS_OF_CLASSES = math.log(6)  # an untrained classifier has about the same loss on any rows
 OTHER_UNITS_OF_PARENT = math.log(1e5)  # which may know the other sites' rows ever so well, and a new site's not at all
 IN_PROPORTION = 0.85  # other units make a gradient as large as the loss, and large errors only as its root
-VANISHED = math.log(0.01)  # of the first loss. Below that, a few rows make all of a gradient
+VANISHED = math.log(0.01)  # of the first loss, or of 1 if that is more
 UNTRAINED_LOSS = math.log(0.25)  # a model that begins below this may know all but one site's rows
 
 
@@ -62,7 +61,6 @@ class Gauge:
         self._group_of = {name: number for number, names in enumerate(self._groups) for name in names}
         self.reading: Logs = np.full(len(self._groups) + 2, np.nan)
         self.errors: Logs = np.zeros(len(self._groups))  # by which each group's gradients are too large
-        self._shortfalls: Logs = np.zeros(len(self._groups))  # negative where they seem too small
         self.suspicion: str | None = None  # kept once it is set
         self.has_other_units = False
         self._peers: tuple[Logs, Logs] | None = None
@@ -93,7 +91,7 @@ class Gauge:
     def hear(self, peers: Peers) -> None:
         self._peers = peers.mean_and_spread()
         self._compare()
-        self._strikes = self._strikes + 1 if self.is_correcting or self._shortfalls.any() else 0
+        self._strikes = self._strikes + 1 if self.is_correcting else 0
         if self._strikes >= self._patience:
             self.suspicion = self._describe()
 
@@ -106,7 +104,7 @@ class Gauge:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if len(state["reading"]) == len(self.reading):
-            self.reading, self.errors = state["reading"].numpy().copy(), state["errors"].numpy().clip(0)
+            self.reading, self.errors = (state[name].numpy().copy() for name in ("reading", "errors"))
             self.suspicion = state["reason"]
 
     def _compare(self) -> None:
@@ -128,20 +126,18 @@ class Gauge:
         if not (self.has_classes or self.has_other_units):
             more = max(more, np.fmin.reduce(gaps, initial=PRECISE if loss < 0 else ALIKE))
         slack = np.where(self.errors, 0.5, 1)  # so that a fault near the bound is not let go every other step
-        is_neglected = loss >= 0 and not self.reading[LOSS] - mean[FIRST_LOSS] < VANISHED
-        self._shortfalls = np.where(is_neglected & (gaps < -BELOW - spread), gaps, 0)
-        errors = np.where(gaps > more + slack * (ABOVE + spread), gaps - expected, 0)
+        has_loss = self.reading[LOSS] - np.fmax(mean[FIRST_LOSS], 0) > VANISHED
+        is_small = (gaps < less - slack * (BELOW + spread)) & ((self.errors < 0) | (loss >= 0)) & has_loss
+        errors = np.where(is_small | (gaps > more + slack * (ABOVE + spread)), gaps - expected, 0)
         self.errors = np.where(np.isnan(gaps), self.errors, errors)
 
     def _describe(self) -> str:
-        errors = self.errors if self.is_correcting else self._shortfalls
-        worst = int(np.abs(errors).argmax())
-        names, error = self._groups[worst], errors[worst]
+        worst = int(np.abs(self.errors).argmax())
+        names, error = self._groups[worst], self.errors[worst]
         place = names[0] if len(names) == 1 else f"{names[0]} to {names[-1]}"
         size = f"about {float(f'{math.exp(abs(error)):.2g}'):,.0f} times too {'large' if error > 0 else 'small'}"
         cause = "its loss, which was out of scale from the start" if self.has_other_units else "its machine and code"
-        outcome = "and were scaled to match" if error > 0 else "so its rows may have taught little"
-        return f"its gradients of {place} were {size} beside its peers', {outcome}. Check {cause}"
+        return f"its gradients of {place} were {size} beside its peers', and were scaled to match. Check {cause}"
 
 
 def logarithm(size: float) -> float:
