@@ -25,7 +25,7 @@ RANGES = frozenset({"linspace", "logspace", "arange"})
 QR_GRID = 2.0**-18  # QR's errors are absolute, so its small entries need a coarser rounding than float32's
 
 
-class PortableArithmetic(EagerMode):
+class PortableArithmetic(EagerMode):  # type: ignore[no-untyped-call]
     """Within this context, in this thread, torch's results depend on the seed and not on the machine."""
 
     def __init__(self, seed: int) -> None:

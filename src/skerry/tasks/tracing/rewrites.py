@@ -55,7 +55,7 @@ def rewritten_weights(model: nn.Module, calls: Iterable[Call], batch: Any) -> se
     return {w for w, old in before.items() if _memory(old) in watch.written or _memory(old) != _memory(w)}
 
 
-class _WriteWatch(EagerMode):
+class _WriteWatch(EagerMode):  # type: ignore[no-untyped-call]
     def __init__(self) -> None:
         super().__init__()
         self.written: set[int] = set()
