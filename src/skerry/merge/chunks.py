@@ -37,6 +37,7 @@ class _Download:
     upstream: list[int]  # this site's column, from the cell before it back to one that holds the list
     helpers: list[int]
     others: Callable[[], Iterable[int]]
+    siblings: int = 1  # that share the first source's uplink, with this site
     fetcher: PieceFetcher = field(init=False)
     batch: int = 1
     is_lagging: bool = False
@@ -166,12 +167,14 @@ class Chunks:
         place = chain.index(own) if own in chain else len(chain)
         before = chain[place % len(holders) : place : len(holders)][::-1] if holders else []
         upstream = [cells[cell][seat] for cell in before if seat < len(cells[cell])]
+        siblings = 1
         if maker is not None and own in (*holders, context.topology.cell_of(maker)):
-            upstream = _towards(context.topology, context.me, maker)
+            upstream, siblings = _towards(context.topology, context.me, maker), 2
         fellows = rotated(context.members, seat)[1:]
         column = [site for site in context.topology.neighbours(context.me) if site not in context.members]
         makers = [site for cell in holders[:1] if cell != own for site in rotated(cells[cell], seat)[:HELPERS]]
-        return _Download(upstream, fellows[:HELPERS], lambda: (*also(), *fellows[HELPERS:], *column, *makers))
+        rest = *fellows[HELPERS:], *column, *makers
+        return _Download(upstream, fellows[:HELPERS], lambda: (*also(), *rest), siblings)
 
     async def _download(self, name: bytes, purpose: Purpose, download: _Download) -> None:
         """Whatever does not match its digest is thrown away."""
@@ -193,8 +196,8 @@ class Chunks:
         download.batch = max(1, round(len(entries) * batch_bytes / size_bytes))
         download.fetcher.close()
         download.fetcher = fetcher(piece_bytes=size_bytes / max(1, len(entries)), batch=download.batch)
-        pieces = range(1, len(entries) + 1)
-        await race(download.fetcher.obtain(pieces), self._watch_pace(name, download, batch_bytes / site.down_bytes_s))
+        pieces, batch_s = range(1, len(entries) + 1), download.siblings * batch_bytes / site.down_bytes_s
+        await race(download.fetcher.obtain(pieces), self._watch_pace(name, download, batch_s))
         chunks = await store.get(series, pieces)
         wrong = await self._offload(lambda: [key for key, each in chunks.items() if entry_of(each) != entries[key - 1]])
         if wrong:
