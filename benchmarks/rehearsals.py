@@ -48,7 +48,7 @@ def with_steps(plan: Plan, surveyed: Survey, steps: int) -> Plan:
         cutoff_s=cutoff_s,
         duration_s=plan.duration_s - plan.cutoff_s + cutoff_s,
         sites=tuple(replace(site, budget_bytes=site.budget_bytes - planned_bytes + sent_bytes) for site in plan.sites),
-        training=replace(plan.training, steps=steps),
+        training=replace(plan.training, steps=steps, updates=None),
         gossip=gossip,
     )
 

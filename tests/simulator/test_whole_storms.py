@@ -1,5 +1,9 @@
 """Whole passes keep their pace on fast links that lose packets, with slow and absent members."""
 
+import dataclasses
+from collections import defaultdict
+from itertools import cycle
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +11,8 @@ from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import Setting
 from simulator.transport import SimulatedTransport
+from skerry.budget.meter import Purpose
+from skerry.merge.visits.gauge import Gauge
 from tests.simulator.telling import DAY_S, run_to
 
 SITES, LAPS = 24, 12
@@ -21,14 +27,15 @@ def planned(room):
 
 
 def run_visits(fleet):
+    run_to(fleet, "cutoff")
     assert fleet.run_until(lambda: fleet.history[-1].name == "visits_over", DAY_S)
     return fleet.now_s - fleet.events("visit")[0].time_s, fleet.history[-1].fields["passes"]
 
 
 @pytest.mark.parametrize("packet_loss", [0, 0.03])
-def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_once_it_has_been_timed(monkeypatch, packet_loss):
+def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(monkeypatch, packet_loss):
     monkeypatch.setattr(SimulatedTransport, "is_slow", lambda *_: False)  # short transfers strain no connection
-    with simulate(planned(room=10), 0, parts=4) as fleet:
+    with simulate(planned(room=0.9), 0, parts=4) as fleet:
         slow = {cell[3] for cell in fleet.plan.cells}
         for site in slow:
             Trouble(fleet).slow_down(site, 0.1)
@@ -36,6 +43,23 @@ def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_once_it_has_been_tim
         run_visits(fleet)
         owners = {event.site for event in fleet.events("visit") if event.fields["owned"] and event.fields["number"] > 3}
     assert owners == set(range(SITES)) - slow
+
+
+def test_with_time_to_spare_no_timing_keeps_a_member_from_spending_its_bytes(monkeypatch):
+    rates = defaultdict(cycle([1, 2_000_000, 2_000_000]).__next__)
+    monkeypatch.setattr(Gauge, "best_bytes_s", property(rates.__getitem__))
+    with simulate(planned(room=10), 0, parts=4) as fleet:
+        run_visits(fleet)
+        assert {event.site for event in fleet.events("visit") if event.fields["owned"]} == set(range(SITES))
+
+
+def test_on_long_links_that_carry_less_than_planned_nobody_sends_the_result_over_three_times():
+    far = Setting(32, 16, 20_000_000, rate_bytes_s=250e3, round_trip_s=1.2, duration_s=3 * DAY_S, steps=4, coarse=True)
+    with simulate(plan := dataclasses.replace(far, turns="whole", passes=1).plan(), 0, parts=16) as fleet:
+        for site in range(32):
+            Trouble(fleet).slow_down(site, 0.8)
+        run_visits(fleet)
+        assert max(sent[Purpose.SEAL] for sent in fleet.network.sent_bytes) < 3 * plan.align.visits.result_bytes
 
 
 def with_a_silent_site_in_each_cell(room):

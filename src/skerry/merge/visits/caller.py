@@ -59,7 +59,8 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
 async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence]) -> Roster:
     context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
     able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
-    slow = _slow(able, median(context.plan.sites[site].up_bytes_s for site in context.members))
+    planned_bytes_s = median(context.plan.sites[site].up_bytes_s for site in context.members)
+    slow = _slow(able, planned_bytes_s if baton.course.trouble == rules.LATE else 0)  # else their bytes are needed more
     carriers = {site: each for site, each in able.items() if site not in slow}
     line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
-from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer
+from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer, Wanted
 from skerry.merge.visits.course import LATE
 from skerry.merge.visits.gauge import Gauge
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
@@ -114,8 +114,8 @@ class Calls:
             except Unreachable:
                 failures += await self._online_since(now()) < asked_at
             else:
-                if answer.payloads and size_bytes and peer != self._context.me:
-                    took_s = max(now() - asked_at - answer.held_s, self._link.round_trip_s, 0.001)
+                if answer.payloads and isinstance(request, Fetch) and request.wanted is Wanted.UPDATES:
+                    took_s = max(now() - asked_at - answer.held_s - self._link.round_trip_s, 0.001)
                     self.gauge.note(sum(map(len, answer.payloads)), now() - took_s, now())
                 if not answer.is_coming:
                     return answer.payloads

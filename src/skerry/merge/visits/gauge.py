@@ -1,6 +1,7 @@
 """How fast a site's link has lately been. No I/O.
 
 A download can wait for many things, but those within any span of time are together no quicker than the site's own link.
+Only updates are timed, which all members fetch alike. An owner's larger downloads would make the others look slow.
 """
 
 from collections import deque
