@@ -121,6 +121,16 @@ def test_repeated_downloads_by_the_observer_leave_the_bytes_of_aligning_and_of_a
     assert download_all() == 12_000 and ledger.bulk_room == plan.seal_bytes
 
 
+def test_a_site_that_the_seal_has_left_without_bulk_bytes_still_sends_its_summary():
+    ledger = Ledger(replace(PLAN, merge_bytes=20_000, seal_bytes=8000), BUDGET)
+    ledger.start_aligning()
+    spend_all(ledger, Purpose.SEAL, bulk=True)
+    ledger.finish()
+    spend_all(ledger, Purpose.OBSERVER, bulk=False)
+    assert ledger.this_incarnation[Purpose.OBSERVER] == PLAN.observer_bytes
+    assert ledger.affords(PLAN.last_reserve_bytes // 2, Purpose.DECIDE, bulk=False)
+
+
 def test_the_observers_first_download_of_the_final_model_may_take_a_sites_last_bytes():
     ledger = Ledger(plan := replace(PLAN, merge_bytes=20_000, seal_bytes=8000), BUDGET)
     ledger.start_aligning()

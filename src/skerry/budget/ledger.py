@@ -231,9 +231,10 @@ class Ledger:
                 return bulk_room - self._download_bytes
             case Purpose.EARLIER_RUN:
                 return self.align_room if bulk else bulk_room
+            case Purpose.OBSERVER if self._finished and not bulk:  # passing the result on may have taken its share
+                return max(bulk_room, min(self._unused(purpose), bulk_room + self._plan.last_reserve_bytes // 2))
             case Purpose.OBSERVER if self._finished:  # only its first download may take a latecomer's bytes
-                first_bytes = self._first_download_bytes() if bulk else bulk_room
-                return max(bulk_room - self._download_bytes, min(bulk_room, first_bytes))
+                return max(bulk_room - self._download_bytes, min(bulk_room, self._first_download_bytes()))
             case Purpose.OBSERVER if self._aligning:  # for one `fetch` of the average; mere looks must pause
                 return min(bulk_room - self.seal_bytes, self._first_download_bytes() if bulk else bulk_room)
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
