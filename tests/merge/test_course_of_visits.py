@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from skerry.formats.align import ORDERED, SHORT_OF_BYTES, marked
 from skerry.formats.visits import VisitPlan
@@ -8,18 +9,18 @@ CELLS, LAPS, VISIT_BYTES = 6, 30, 1000
 PLAN = VisitPlan(LAPS, 600, 250, 4000, VISIT_BYTES, 0, visit_s=10, gradient_s=1, duration_s=4000, rows=256)
 
 
-def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False):
+def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False, plan=PLAN):
     """Returns the last course, the bytes that each cell's members have left, and each visit's share."""
-    course, left, shares = rules.first(PLAN, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
+    course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
     for number in range(10_000):
         if is_dark(cell := number % CELLS, number // CELLS):
             course = rules.skipped(course, cell)
             continue
         course = rules.counted(course, cell, [left[cell]] * 5, [cost] * 5 * (number >= CELLS))
-        if rules.is_over(PLAN, course):
+        if rules.is_over(plan, course):
             return course, left, shares
         if course.affords[cell] >= 1:
-            before, course = course.progress, rules.ended(rules.begun(PLAN, course, cell), [cell], took_s(number))
+            before, course = course.progress, rules.ended(rules.begun(plan, course, cell), [cell], took_s(number))
             left[cell] -= cost
             shares.append(course.progress - before)
     pytest.fail("the visits never ended")
@@ -63,3 +64,9 @@ def test_visits_whose_steps_are_lost_still_end_and_say_so():
             break
         course = rules.ended(rules.begun(PLAN, course, number % CELLS), [], 10, steps=number / 2)
     assert (course.tries, rules.cut_short(PLAN, course)) == (225, rules.LOST_STEPS)
+
+
+@pytest.mark.parametrize(("laps", "duration_s"), [(1, 4000), (2, 4000), (4, 4000), (4, 150)])
+def test_the_last_lap_of_a_short_run_with_bytes_to_spare_finishes_it(laps, duration_s):
+    course, _, _ = run(plan=replace(PLAN, laps=laps, duration_s=duration_s))
+    assert marked(course.finished_by) == list(range(CELLS))

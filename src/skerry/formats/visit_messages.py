@@ -31,6 +31,7 @@ class Course(Message, frozen=True):
     trouble: str | None = None  # the last thing that cost passes
     shaped_by: bytes = b""  # as in `Candidate`
     finished_by: bytes = b""
+    is_finishing: bool = False  # so the members of this visit join those
 
 
 class Baton(Message, frozen=True):

@@ -22,7 +22,7 @@ WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
-FINISHING = 0.85  # of the progress: members that send after this count as having finished the passes
+FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
 
 def first(plan: VisitPlan, cells: int) -> Course:
@@ -62,13 +62,15 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
     if trouble != LATE and course.trouble in (DARK, NO_TRAINERS):
         trouble = course.trouble
     progress = 1 - (1 - course.progress) * (left - 1) / left
-    return replace(_affording(course, cell, course.affords[cell] - 1), progress=progress, trouble=trouble)
+    course = _affording(course, cell, course.affords[cell] - 1)
+    is_finishing = progress > FINISHING or left <= len(course.affords) + 1 or min(course.affords) < 2 <= progress * 4
+    return replace(course, progress=progress, trouble=trouble, is_finishing=is_finishing)
 
 
 def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | None = None) -> Course:
     """`senders` had a gradient in some step. The mean weight has now had `steps`: by default, one more."""
     senders, took_s = list(senders), min(took_s, LONGEST * course.visit_s)
-    finishers = senders if course.progress > FINISHING or min(course.affords) < 2 <= course.progress * 4 else []
+    finishers = senders if course.is_finishing else []
     return replace(
         course,
         tries=course.tries + 1,
