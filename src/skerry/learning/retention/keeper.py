@@ -141,7 +141,7 @@ class Keeper:
             return None
         rows = Inputs(call or (for_model(batch[:-1], self.model), {}), len(labels))
         if self._matching is None and len(labels) > 1:
-            with random_state_kept():
+            with random_state_kept(), torch._C._EnableTorchFunction():  # by which its check turns dropout off
                 twin = Twin(self.parent(), self.model)
             reading = reading_of(twin.child(rows, 0), batch, rows.call)
             self._matching = Matching(twin, reading, self.census, self.seed) if reading else None
