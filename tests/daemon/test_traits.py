@@ -3,14 +3,16 @@
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import IterableDataset
 
 from skerry.daemon.traits import by_traits
 from skerry.data.batches import Rows
+from skerry.data.skipping import GuardedStream
 from skerry.learning.traits import traits_of
 from skerry.tasks.loading import SiteInfo, load_task
 
 
-def named(change, sites=20, odd=1):
+def named(change, sites=20, odd=1, form=Rows):
     """Three features show the class. Then come a temperature, a rating, and a state that few sites ever have."""
     torch.manual_seed(0)
     task, model, traits = load_task("skerry.tasks.tiny"), nn.Linear(6, 3, bias=False), {}
@@ -23,7 +25,7 @@ def named(change, sites=20, odd=1):
         if site < odd:
             change(features, labels)
         info = SiteInfo(site, sites, "", "", 0)
-        traits[str(site)] = traits_of(task, model, Rows(features, labels), info, 48, adjusts=False)
+        traits[str(site)] = traits_of(task, model, form(features, labels), info, 48, adjusts=False)
     return {each.site: each.reason for each in reversed([*by_traits(traits)])}
 
 
@@ -65,6 +67,22 @@ def test_a_site_at_a_standstill_is_not_named():
         labels.zero_()
 
     assert not named(stand_still)
+
+
+def streamed(features, labels):
+    class Log(IterableDataset):
+        def __len__(self):
+            return len(labels)
+
+        def __iter__(self):
+            return zip(features, labels, strict=True)
+
+    return GuardedStream(Log(), "site_data()", None, bool)
+
+
+@pytest.mark.parametrize(("idle_rows", "suspects"), [(600, set()), (1000, {"0"})])
+def test_a_streams_sensor_is_stuck_only_if_it_stays_so(idle_rows, suspects):
+    assert set(named(lambda x, y: x[:idle_rows, 3].fill_(51), sites=6, form=streamed)) == suspects
 
 
 def test_three_sites_name_nobody():
