@@ -132,7 +132,8 @@ def test_a_refusal_names_its_cause(skerry, options, task, words):
 def test_it_names_a_site_whose_rows_are_elsewhere_and_a_loop_that_it_cannot_run(skerry, tmp_path):
     (tmp_path / "2.txt").unlink()
     (tmp_path / "loop.py").write_text("with skerry.join(bundle, model, optimizer) as run: ...")
+    (tmp_path / "fit.py").write_text("from skerry.frameworks.lightning import fit")
     said = skerry(status=2).stderr
     assert "site_data() for farm-2 failed" in said
     assert "only at the sites" in said
-    assert "loop.py has a loop of its own" in said
+    assert "loop.py has a loop of its own" in said and "fit.py has a loop of its own" in said

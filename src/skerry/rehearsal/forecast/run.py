@@ -1,6 +1,7 @@
 """Simulates a fleet's plan at each budget, while the baseline trains beside it."""
 
 import multiprocessing
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
@@ -131,7 +132,7 @@ def _own_loops(fleet: Fleet) -> Iterator[str]:
     """No fleet file says that its sites run one."""
     for path in sorted(fleet.path.parent.glob("*.py")):
         with suppress(OSError):
-            if b"skerry.join(" in path.read_bytes():
+            if re.search(rb"skerry\.(join\(|frameworks)", path.read_bytes()):
                 yield (
                     f"{path.name} has a loop of its own, which a forecast cannot run. This one trains the task as "
                     "`skerry node` would. To rehearse the loop, use `skerry local --loop`."
