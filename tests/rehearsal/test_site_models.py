@@ -9,14 +9,19 @@ import sys
 
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.torch import load_file
 
 import skerry as library
+from skerry.cli.node import _conclusion
 from skerry.daemon import site_model
+from skerry.daemon.snapshot import read_snapshot
 from skerry.daemon.workers import Failure
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.site_model import SiteModel
+from skerry.ops.overview import overview_of
+from skerry.ops.status_rows import fleet_rows
 from tests.rehearsal.rehearsals import Rehearsal, failed, skerry
 
 pytestmark = pytest.mark.xdist_group("site_models")
@@ -89,6 +94,15 @@ run_job("personalise", Bundle.open(sys.argv[1]))
     done = skerry("node", bundle.path)
     assert "site.safetensors holds the tuned model" in done.stdout, done.stderr
     assert (bundle.site_model_path.read_bytes(), bundle.final_path.read_bytes()) == (first, final)
+
+
+@pytest.mark.parametrize("own", [None, SiteModel(None, "it could not be written", has_failed=True)])
+def test_a_finished_site_without_its_model_says_so_as_it_stops_and_to_the_observer(bundle, own):
+    snapshot = read_snapshot(bundle.status_path)
+    snapshot = replace(snapshot, site=replace(snapshot.site, site_model=own))
+    assert "Run it again to make site.safetensors" in _conclusion(bundle, snapshot)
+    rows = dict(fleet_rows(bundle.plan, overview_of(bundle.plan, {bundle.name: snapshot}, {}), None))
+    assert rows["Site model"] == f"{bundle.name}: {own.words if own else 'not made yet'}"
 
 
 def ensured(bundle, monkeypatch, failures):

@@ -39,5 +39,9 @@ def _conclusion(bundle: Bundle, snapshot: Snapshot) -> str:
     if site.model_digest is None:
         return f"{site.site} stopped before the merge ended, with its outcome {site.outcome}. Run it again to resume."
     part = f"was excluded: {site.reason}" if site.outcome == "excluded" else "contributed"
-    own = f" {bundle.site_model_path.name} holds {site.site_model.words}." if site.site_model else ""
+    own, made, name = "", site.site_model, bundle.site_model_path.name
+    if made and made.kept:
+        own = f" {name} holds {made.words}."
+    elif bundle.plan.training.personalise:
+        own = f" Run it again to make {name}" + (f", since {made.reason}." if made else ".")
     return f"{site.site} {part}. The final model is {bundle.final_path}.{own}"

@@ -89,7 +89,8 @@ def fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     for need in fleet.waiting[:most]:
         yield "Waiting", f"{_describe(need)} (at {list_names(need.waiting_at, most and MOST_WAITERS)})"
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
-    kept = ((name, each.site.site_model.words) for name, each in fleet.sites.items() if each.site.site_model)
+    due = [site for site in sites if plan.training.personalise and site.model_digest]
+    kept = ((site.site, site.site_model.words if site.site_model else "not made yet") for site in due)
     yield from grouped("Site model", kept, most)
     yield from grouped("Excluded", fleet.excluded.items(), most)
     yield from grouped("Problem", troubles, most)
