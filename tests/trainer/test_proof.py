@@ -328,6 +328,17 @@ def test_such_readings_are_taken_if_the_model_subtracts_their_offset_or_does_not
     assert not checked(build_model=lambda: small().double(), site_data=lambda _: fine_rows([0, 0, 1e9]))[-1]
 
 
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="a small site's trial is judged on rows that it has memorised")
+def test_a_useless_latitude_in_a_few_noisy_rows_gets_no_task_refused(monkeypatch):
+    monkeypatch.setattr(proof.is_better_unscaled, "__defaults__", (float("inf"), None))  # no clock cuts a trial short
+    x = torch.randn(400, 4, generator=torch.Generator().manual_seed(0), dtype=torch.float64)
+    *_, is_unscaled = checked(
+        build_model=lambda: nn.Sequential(L(3, 64), nn.ReLU(), L(64, 64), nn.ReLU(), L(64, 1)).double(),
+        site_data=lambda _: (torch.cat([x[:, :2], 55.7 + 1e-5 * x[:, 2:3]], 1), x[:, :1] + x[:, 3:]),
+    )
+    assert not is_unscaled
+
+
 @pytest.mark.parametrize("loss", [None, lambda model, batch: F.mse_loss(model(batch[0]), batch[1])])
 def test_a_bfloat16_model_can_be_standardized(loss):
     hooks = {"loss": loss} if loss else {}

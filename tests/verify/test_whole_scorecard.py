@@ -10,11 +10,12 @@ import torch
 from skerry.data.batches import Rows
 from skerry.formats.completing import completed, with_suspects
 from skerry.formats.evidence import MODELS, MOST_BYTES
+from skerry.formats.intervals import lead_of_quarters
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, Scorecard, Suspect
 from skerry.formats.setbacks import setbacks
-from skerry.learning.align.judging import Judging
+from skerry.learning.align.judging import OWN_PARTS, Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
@@ -136,6 +137,25 @@ def test_one_lost_class_among_1500_fails_the_model_though_the_seal_folds_it_into
     assert any("the PR-AUC of class 1400" in each for each in not_judged(fleet.card, has_parent=True))
 
 
+@pytest.mark.parametrize(
+    ("kind", "width", "is_said"), [("classes", 300, 1), ("classes", 200, 0), ("flags", 65, 1), ("flags", 30, 0)]
+)
+def test_the_seals_lines_are_doubted_where_they_stand_for_other_classes_until_counts_come(kind, width, is_said):
+    targets = torch.arange(900) % width if kind == "classes" else (torch.rand(900, width) < 0.2).float()
+    fleet = fleet_of([judged(targets, {"final": torch.randn(900, width)}, kind)])
+    lacking = fleet_of([judged(targets, {"final": torch.randn(900, width)}, kind)], most_bytes=200)
+    cards = fleet.sealed.first(FEW), lacking.card, fleet.card
+    said = ["any single class" in "".join(not_judged(each, has_parent=False)) for each in cards]
+    assert said == [is_said, is_said, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes that are 256 apart share a line")
+def test_the_seal_gives_each_of_300_classes_its_own_rows():
+    labels = torch.arange(300).repeat(3)
+    sealed = fleet_of([judged(labels, {"final": outputs_for(labels, 300)})]).sealed
+    assert {each.rows for each in sealed.classes} == {3}
+
+
 @pytest.mark.parametrize(("most_bytes", "has_counts", "has_ranks"), [(1100, 1, 1), (450, 1, 0), (250, 0, 0)])
 def test_evidence_keeps_to_its_bytes_and_says_what_it_left_out(most_bytes, has_counts, has_ranks):
     labels = labels_of(4000)
@@ -144,6 +164,28 @@ def test_evidence_keeps_to_its_bytes_and_says_what_it_left_out(most_bytes, has_c
     assert max(map(len, fleet.reports.values())) <= most_bytes
     assert (bool(line.false_alarms), bool(line.pr_auc), not fleet.card.uncounted) == (has_counts, has_ranks, has_counts)
     assert has_ranks == (not list(not_judged(fleet.card, has_parent=True)))
+
+
+def listed_by_own_metric(factor, sites=8):
+    """Each model's errors are drawn anew, and the final one's are `factor` times larger at the first site."""
+
+    def p95(errors):
+        return [float(each.abs().quantile(0.95)) for each in (errors, *errors.chunk(OWN_PARTS))]
+
+    fleet, labels = [], labels_of(700)
+    for site in range(sites):
+        rows = judged(labels, dict.fromkeys(MODELS, outputs_for(labels, 3)), site=site, metric=Metric("p95", "lower"))
+        for name, trial in rows.tried.items():
+            rows.tried[name] = trial._replace(own=p95(torch.randn(700) * factor ** (name == "final" and not site)))
+        fleet.append(rows)
+    return {(each.name, each.rival) for each in falls(fleet_of(fleet).card)}
+
+
+def test_a_site_that_got_worse_by_the_tasks_own_metric_is_listed_and_others_seldom():
+    torch.manual_seed(0)
+    assert {("site-0", "average"), ("site-0", "parent")} <= listed_by_own_metric(3)
+    leads = [lead_of_quarters(float(each.mean()), each.tolist()) for each in torch.randn(4000, 4)]
+    assert 25 < sum(each > 2.326 for each in leads) < 55  # one in a hundred
 
 
 def test_lines_that_the_seal_had_no_bytes_for_come_back():

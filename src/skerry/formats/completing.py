@@ -42,6 +42,7 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
         left_out=max(0, sealed.left_out + len(sealed.classes) + len(sealed.sites) - len(classes) - len(sites)),
         labels=mode(each.labels for each in told.values()),
         uncounted=tuple(name for name in sites if classes and (name not in told or told[name].lacks_room)),
+        may_be_folded=sealed.may_be_folded and few is None,
     )
 
 

@@ -31,6 +31,15 @@ def of_parts(value: float, parts: Sequence[float]) -> Interval | None:
     return value - half, value + half
 
 
+def lead_of_quarters(lead: float, quarters: Sequence[float]) -> float | None:
+    """In as many standard errors as are just as unlikely, by Student's t of the lead on each quarter of the rows."""
+    if len(quarters) != 4 or not math.isfinite(lead + sum(quarters)):
+        return None
+    angle = math.atan2(2 * lead, math.sqrt(3) * statistics.stdev(quarters))
+    chance = 0.5 + (angle + math.sin(2 * angle) / 2) / math.pi
+    return statistics.NormalDist().inv_cdf(min(max(chance, 1e-9), 1 - 1e-9))
+
+
 def pr_auc(own: Floats, others: Floats, weight: float, ahead: float = 0.5) -> Floats:
     """The mean precision at the rows of a class, in percent. Bins lie along the last axis, the surest last.
 

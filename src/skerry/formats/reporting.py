@@ -10,7 +10,7 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
-from skerry.formats.tally import Floats
+from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Floats
 from skerry.formats.withheld import Scored, SiteError, Withheld
 
 LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
@@ -66,6 +66,7 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
     few = tuple(each.name for each in classes if each.rows < LEAST_CLASS_ROWS or both.stands_in)
     silent = tuple(name for name in names if name not in scored)
     unknown = chosen.name if chosen and both.headline(chosen) != chosen else None
+    has_flags = both.final and both.final.tally and both.final.tally.kind == "flags"
     return Scorecard(
         site_metric=metric,
         classes=worst_first((each for each in classes if each.rows), RECALL),
@@ -73,6 +74,7 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
         unjudged=Unjudged(few, silent, len(few), len(silent), unknown),
         sites_beside_parent=sum(each.parent is not None for each in sites),
         sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
+        may_be_folded=len(classes) > MOST_POOLED // 2 if has_flags else len(classes) == MOST_CLASSES,
     )
 
 

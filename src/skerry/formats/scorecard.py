@@ -83,6 +83,7 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
     uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
     without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
+    may_be_folded: bool = False  # the seal has as many lines as a model with more classes or flags would get
 
     def label(self, name: str) -> str:
         """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""

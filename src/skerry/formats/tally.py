@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 LEAST_VARIANCE = 1e-12  # of a target's mean square; less is rounding, and the target is constant
 MOST_LISTED = 256  # targets or flags whose scores are given one by one
 MOST_POOLED = 64  # classes, flags or targets whose sums a site sends, so that the fleet's scores can be pooled
+MOST_CLASSES = 4 * MOST_POOLED  # in the seal's sums. Any more share columns
 CLEARLY = 2.0  # standard errors
 LEAST_ROWS = 32  # fewer cannot show that a model is of no use
 LEAST_R2, MOST_LUCK = 1.0, 10.0  # in points

@@ -43,10 +43,19 @@ def evidence_of(sets: Sequence[Judged], shipped: str, labels: Sequence[str], mos
         low, high = _interval(sets[-1], sums, metric, line.final) or (None, None)
         lead = -sums.lead_over(sums.average, metric, is_own=bool(sums.own_weight))
         line = replace(line, low=short(low), high=short(high), average_lead=short(round(lead.standard_errors, 1)))
+        line = replace(line, **dict(_own_leads(sets[-1].tried, metric))) if sums.own_weight else line
     counts = [*filter(None, map(_counts, sets))]
     widths = {each.sums.shape[1] for each in counts}
     named = tuple(labels) if len(labels) <= min(widths, default=0) else ()
     return Evidence(metric, line, labels=named).encoded(counts * (len(widths) == 1), most_bytes)
+
+
+def _own_leads(tried: Mapping[str, Trial], metric: Metric) -> Iterable[tuple[str, float]]:
+    """The seal's sums are made to be pooled. Those of one site never show more than two standard errors."""
+    for rival in tried.keys() & {"average", "parent"}:
+        leads = [metric.merit(its - ours) for its, ours in zip(tried[rival].own, tried["final"].own, strict=False)]
+        if leads and (lead := intervals.lead_of_quarters(leads[0], leads[1:])) is not None:
+            yield f"{rival}_lead", round(lead, 1)
 
 
 def _interval(rows: Judged, sums: Withheld, metric: Metric, score: float) -> intervals.Interval | None:

@@ -14,13 +14,12 @@ from torch import Tensor
 from skerry.data.batches import IGNORED
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
-from skerry.formats.tally import MOST_POOLED, Tally
+from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 from skerry.formats.withheld import Paired, Scored, SiteError, Vote, Withheld
 from skerry.tasks.scoring import Prediction, tally_of
 
 WILD = 2500.0  # times the median squared error: a row that every model misses by more would drown a comparison
 MOST_WILD = 0.02  # of the rows, or one row
-MOST_CLASSES = 4 * MOST_POOLED  # any more share columns
 OF_ERRORS = ("accuracy", "r2", "rmse", "mae")  # the scores that rise and fall with the sum of the rows' errors
 SAVING_STEPS = 20  # to which a vote rounds the share of the loss that is saved
 

@@ -9,6 +9,7 @@ from skerry.formats.align import AlignStatus
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
+from skerry.formats.tally import MOST_CLASSES, MOST_POOLED
 
 Row = tuple[str, str]
 NOT_JUDGED = "Not judged"
@@ -118,6 +119,11 @@ def _describe_heldout(line: Line) -> str:
 def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | None = FEW) -> Iterator[str]:
     if unjudged.metric:
         yield f"{unjudged.metric}, which no site could compute on the rows that judge"
+    if card and card.may_be_folded:
+        yield (
+            f"any single class, if there are over {MOST_CLASSES} classes or {MOST_POOLED} flags: "
+            "the seal's lines then stand for other classes than they name"
+        )
     if classes := [_label(each, card) for each in unjudged.classes]:
         yield f"class {some_names(classes, most, unjudged.class_count)}, for too few rows"
     if unjudged.sites:
