@@ -16,7 +16,9 @@ from skerry.tensors.sizes import Sizes
 SPARE_COPIES = 2  # that a keeper may take on for failed peers
 STATES_ON_DISK = 11  # the initial, average and final models, and the two checkpoints that are kept between writes
 DATABASE_OVERHEAD = 1.25
-PROGRAM_BYTES, MODELS_IN_MEMORY = 480_000_000, 17.5  # a daemon's and a trainer's peaks, fitted to `benchmarks.memory`
+PROGRAM_BYTES = 560_000_000  # of a daemon and a trainer. journal/memory.md counts the copies that they hold
+DAEMONS_MODELS, TRAINING_MODELS, TRAINING_CORES, WHOLE_MODELS, SKETCH_MODELS = 4, 4, 7.5, 6.5, 9
+ROUNDS_IN_MEMORY, PASSES_IN_MEMORY, MOST_OF_PASSES_BYTES = 16, 350, 750_000_000  # fitted to `benchmarks.memory`
 
 
 @dataclass(frozen=True)
@@ -85,7 +87,7 @@ def forecast(plan: Plan) -> Forecast:
         commit_floor_s=floor_s,
         commit_window_s=commit_window_s,
         disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),
-        memory_bytes=round(PROGRAM_BYTES + MODELS_IN_MEMORY * plan.layout.model_bytes),
+        memory_bytes=_memory_bytes(plan),
         quorum=majority(costs.columns),
         failures_survived=failures_survived(costs.columns),
         lost_disks_survived=lost_disks_survived(costs.columns),
@@ -104,6 +106,18 @@ def billed_budget_bytes(plan: Plan) -> int:
     if usual_bytes := plan.budget.usual_bytes:
         return (usual_bytes + plan.link.overlay_bytes) * (2 if plan.link.billing == "both" else 1)
     return min(site.billed_budget_bytes for site in plan.sites)
+
+
+def _memory_bytes(plan: Plan) -> int:
+    layout, align = plan.layout, plan.align
+    models = TRAINING_MODELS + TRAINING_CORES * sum(tensor.moving for tensor in layout.tensors) / layout.size
+    stages = [models * layout.model_bytes + ROUNDS_IN_MEMORY * plan.gossip.round_bytes]
+    if align and align.visits and not align.sums.closing_passes:
+        stages.append(WHOLE_MODELS * layout.model_bytes)
+    elif align:
+        passes_bytes = min(PASSES_IN_MEMORY * align.sums.each_pass.total_bytes, MOST_OF_PASSES_BYTES)
+        stages.append(SKETCH_MODELS * layout.model_bytes + passes_bytes)
+    return round(PROGRAM_BYTES + DAEMONS_MODELS * layout.model_bytes + max(stages))
 
 
 def _disk_bytes(plan: Plan, cell_sum_bytes: int) -> int:
