@@ -27,6 +27,16 @@ So a member of a cell of 32 works for about 6 s a visit at 50M, which is three t
 At 50M the trainer's peak was 1.75 GB, of which torch is 0.4, and the desk's 0.55 GB. That trainer had taken no step, so an optimizer's state comes on top: 0.4 GB for Adam.
 The floor is 1.3 GB: torch, the model, its gradient, what messages left out, the average and the views.
 
+`python -m benchmarks.block`, at 4f57ac32, has floors that count the entropy coder and the eigenvectors at their libraries' speeds. For a block of 512 by 512, in ms:
+
+| | Apply a change | Code a gradient | Follow | Step with 32 gradients |
+| --- | --- | --- | --- | --- |
+| Measured | 3.4 | 4.7 | 50 | 193 |
+| Floor | 1.4 | 1.3 | 17 | 110 |
+
+That is 3.0 s a visit against 1.26, or up to 3.9 s with handing the weights over, and the link takes 57 s at 2 Mbit/s. So the coders were left as they are.
+The correction is made once, in about 6 s, of which about half reads the states. A judge takes 1 to 1.5 s to apply it.
+
 ## On real nodes
 
 `turbine`, 24 sites in three cells, 64 steps and 6 models, at 320be7a: real nodes scored 88.94 and the learning simulator 88.96, with 127 visits each. The busiest site sent 5.42 models.
