@@ -54,9 +54,15 @@ def sizing(fleet, millions, rows, memory_bytes):
 
 
 def test_a_large_machine_scales_nothing_down(fleet_of):
-    found = sizing(fleet_of(), 1, 2000, 100e9)
+    found = sizing(fleet_of(turns="sketch"), 1, 2000, 100e9)
     assert (found.trial.trained, found.trial.workers, found.real.row_share) == (600, 32, 1)
     assert not list(found.scaled_down())
+
+
+@pytest.mark.parametrize(("duration", "trained"), [("72 h", 128), ("6 h", 600)])
+def test_fewer_sites_train_only_if_many_whole_passes_follow(fleet_of, duration, trained):
+    found = sizing(fleet_of(duration=duration), 1, 2000, 100e9)
+    assert (found.trial.trained, len(list(found.scaled_down()))) == (trained, trained < 600)
 
 
 def test_a_small_machine_samples_rows_and_sites_and_says_so(fleet_of):

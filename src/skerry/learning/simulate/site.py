@@ -15,11 +15,9 @@ from skerry.learning.gradient_mean import GradientMean
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
-from skerry.learning.simulate.products import quick_products
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import readings_of
-from skerry.tasks.model import layout_of
 from skerry.tasks.objective import Loss
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
@@ -75,15 +73,14 @@ class Site:
         return None if self.random.random() < self.setup.trial.faults.lost else said
 
     def _update(self, progress: float) -> None:
-        if isinstance(self.recipe, OwnLoop):
-            return self.recipe.step(self._next_batch(), progress)
-        mean = GradientMean(self.model.parameters()) if self._update_batches > 1 else None
+        if self._update_batches == 1 or isinstance(self.recipe, OwnLoop):
+            self.recipe.step(self._next_batch(), progress)
+            return
+        mean = GradientMean(self.model.parameters())
         for _ in range(self._update_batches):
-            with quick_products(layout_of(self.model)):
-                self.recipe.backward(self._next_batch())
-            if mean:
-                mean.add()
-        if not mean or mean.release():
+            self.recipe.backward(self._next_batch())
+            mean.add()
+        if mean.release():
             self.recipe.update(progress)
 
     def _next_batch(self) -> Any:

@@ -25,6 +25,7 @@ ROW_COPIES, INDEX_BYTES = 4, 200  # of each row, in the simulator and the baseli
 PROCESS_BYTES = 350_000_000
 SITE_MODELS, MEMBER_MODELS, WORKER_MODELS, VIEW_MODELS, BASELINE_MODELS = 6, 1, 20, 2, 50  # in memory
 FEWEST_TRAINED = 32
+MOST_TRAINED, MANY_VISITS = 128, 500  # after so many whole passes from a fresh start, the average hardly matters
 MOST_GPU_WORKERS, CONTEXT_BYTES = 16, 1_000_000_000
 FLEET_BATCHES = 256  # in one update of all sites together, unless there are more sites
 BATCH_BYTES, MOST_BATCH_ROWS = 1 << 20, 1024
@@ -73,6 +74,9 @@ class Sizing:
         spare_bytes = max((room_bytes - least_bytes) / 2, room_bytes - self._memory_bytes(sites, sites))
         workers = bisect(range(1, cores + 1), least_bytes + spare_bytes, key=partial(self._memory_bytes, sites, 0))
         trained = bisect(range(1, sites + 1), room_bytes, key=partial(self._memory_bytes, sites, workers=workers))
+        visits = self.plan.align and self.plan.align.visits
+        if visits and visits.laps * len(self.plan.cells) >= MANY_VISITS and not self.plan.parent:
+            trained = min(trained, MOST_TRAINED)
         whole = WholePasses(device=device.name)
         return replace(following(self.real), trained=trained, workers=workers, device=device.name, whole=whole)
 
@@ -101,7 +105,7 @@ class Sizing:
             )
         if self._trained < len(plan.sites):
             yield (
-                f"To fit in memory, {self._trained:,} of the {len(plan.sites):,} sites train and are averaged, so the "
+                f"Only {self._trained:,} of the {len(plan.sites):,} sites train and are averaged, so the "
                 f"real fleet may score higher.{' All sites take the passes.' * bool(plan.align)}"
             )
         if (share := self._rows_drawn / sum(rows_drawn(plan, rows, 0.0) for rows in self.census.rows)) < 0.99:
