@@ -99,14 +99,19 @@ def test_an_unsound_reading_has_no_share(reading):
     assert list(steer(SETTINGS, Steering(), {0: reading, 1: Reading(9)}, 0, 0.1).shares) == [1]
 
 
+@pytest.mark.parametrize("knows_sites", [True, False])
 @pytest.mark.parametrize("scores_all_classes", [True, False])
-def test_the_loss_is_adjusted_only_where_sites_are_scored_on_another_mix(scores_all_classes):
-    def reading_of(site, _):
+def test_the_loss_is_adjusted_only_where_known_sites_are_scored_on_another_mix(scores_all_classes, knows_sites):
+    """The model is right on every row. Once the loss is adjusted, nobody measures it any more."""
+
+    def reading_of(site, last):
         own = np.array([700, *np.roll([280, 10, 10], site)])
         mix = ClassMix(own, np.full(4, 250) if scores_all_classes else own)
-        return Reading(1000, tuple(mix.evidence(1000).tolist()))
+        outputs = 9 * np.eye(4).repeat(own // 10, 0) + knows_sites * 0.3 * np.log(own)
+        leaning = mix.leaning(outputs) if last and not last[1].adjusts else None
+        return Reading(1000, tuple(mix.evidence(1000).tolist()), leaning=leaning)
 
-    assert visits(reading_of)[-1].adjusts == scores_all_classes
+    assert {each.adjusts for each in visits(reading_of)[50:]} == {scores_all_classes and knows_sites}
 
 
 def test_withheld_rows_do_not_judge_passes_that_draw_rare_classes_more_often():

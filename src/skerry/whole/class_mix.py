@@ -8,6 +8,8 @@ the loss (Menon et al. 2021) prevents that, and does great harm where it is not 
   A quiet spell without faults is no wish to be rid of them.
 - Those differences do not cancel over the fleet, as they would if the held-out rows were drawn from the pool. And sites
   see enough of the classes, since the adjusted loss teaches nothing about two classes that never meet.
+
+The adjusted loss learns less from each row. So whole passes also wait until the model leans towards sites' own classes.
 """
 
 import math
@@ -22,6 +24,7 @@ SIGNIFICANT = 4.0  # times the squared difference that sampling gives
 LEAST_EVIDENCE = 0.15
 LEAST_COVERED = 0.9
 BLEND = 0.02  # of the held-out mix into the site's, so that no class is ruled out
+FEWEST_LEANING = 4  # classes. Fewer leave too few beside the winner to show a leaning
 
 NO_EVIDENCE = np.zeros(3 + BUCKETS, np.float32)
 
@@ -49,6 +52,18 @@ class ClassMix:
         wanted = (heldout + 1) / (heldout + 1).sum()
         shift: Values = np.log(training / training.sum() / wanted + BLEND).astype(np.float32)
         return shift
+
+    def leaning(self, outputs: Values) -> float:
+        """How much of `shift` these outputs have of themselves: up to 1 if the model recognises the site, and else 0.
+
+        Each row's winner is left out, since a good model's winners have the site's mix either way.
+        """
+        shift, lost = self.shift(outputs.shape[1]), outputs < outputs.max(axis=1, keepdims=True)
+        if len(shift) < FEWEST_LEANING:
+            return 1.0
+        usual = (outputs * lost).sum(axis=1, keepdims=True) / lost.sum(axis=1, keepdims=True).clip(1)
+        means, shift = ((outputs - usual) * lost).sum(axis=0) / lost.sum(axis=0).clip(1), shift - shift.mean()
+        return float(means @ shift / (shift @ shift + 1e-6))
 
     def _padded(self, classes: int) -> list[NDArray[np.float64]]:
         return [

@@ -21,6 +21,7 @@ from skerry.whole.steps import Pace
 
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
 USUAL_MEMBERS = 32  # whose shares add up to about 1
+MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8 points at 0.25
 MEMORY = 0.04  # the share of all visits over which losses are averaged
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
 
@@ -35,6 +36,7 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     withheld: Loss = Loss()  # of the view, on the rows that steer
     average: Loss = Loss()  # of the average, on those same rows
     fit: Fit | None = None  # of the view
+    leaning: float | None = None  # of the view, by its `ClassMix`
 
 
 class Steering(Struct, frozen=True, array_like=True):
@@ -54,6 +56,7 @@ class Steering(Struct, frozen=True, array_like=True):
     attempt: Attempt = Attempt()
     late_loss: float | None = None
     left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
+    leaning: float = 0.0  # a fading mean of the cells' medians
 
     @property
     def sites(self) -> int:
@@ -84,8 +87,10 @@ def steer(
     found = left_out({member: each.fit for member, each in readings.items()}, progress)
     readings = {member: each for member, each in readings.items() if member not in found}
     kept, members = math.exp(-share / MEMORY), readings.values()
+    leanings = [min(1.0, max(-1.0, each.leaning)) for each in members if each.leaning is not None]
     now = replace(
         _surveyed(last, readings),
+        leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
         gain=last.gain.plus(kept, ((each.withheld, each.average) for each in members)),
         overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
     )
@@ -93,6 +98,7 @@ def steer(
     is_redrawn = any(now.classes) and max(now.classes) > 2 * median_low(filter(None, now.classes))
     losses = [(each.trained, each.withheld, Loss() if is_redrawn else each.average) for each in members]
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
+    adjusts = adjusts and (last.adjusts or now.leaning > MOST_LEANING)
     attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
     attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
+from statistics import fmean
 
 import numpy as np
 import torch
@@ -16,6 +17,7 @@ from skerry.tasks.objective import class_axis
 from skerry.whole.class_mix import ClassMix
 
 LEAST_HELDOUT_ROWS = 16  # the mix of classes of fewer would tell their labels
+MOST_WATCHED = 256  # outputs of a batch
 
 
 class ClassShift:
@@ -27,6 +29,7 @@ class ClassShift:
     def __init__(self, task: Callable[[], Task], model: nn.Module, site: SiteInfo, data: Data | None = None) -> None:
         self._task, self._model, self._data, self._site = task, model, data, site
         self._axis, self._is_wanted = 1, False
+        self._leanings: list[float] | None = None
 
     def tell(self, aligner: Aligner) -> None:
         """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
@@ -41,12 +44,23 @@ class ClassShift:
         self._is_wanted = is_wanted
         return self._mix.heldout if is_wanted and self._mix else None
 
+    def take_leaning(self) -> float | None:
+        """That of `ClassMix`, over the outputs for the plain loss since the last call."""
+        leanings, self._leanings = self._leanings, []
+        return fmean(leanings) if leanings else None
+
     @contextmanager
     def applied(self) -> Iterator[None]:
         with ExitStack() as undo:
-            if self._is_wanted and self._mix:
-                undo.enter_context(self._model.register_forward_hook(self._shifted))
+            if (self._is_wanted or self._leanings is not None) and self._mix:
+                undo.enter_context(self._model.register_forward_hook(self._shifted if self._is_wanted else self._watch))
             yield
+
+    def _watch(self, model: nn.Module, arguments: object, outputs: Tensor) -> None:
+        assert self._mix is not None and self._leanings is not None
+        with suppress(Exception):  # a loop may also call its model for other outputs
+            if len(lines := outputs.detach().movedim(self._axis, -1).flatten(0, -2)[:MOST_WATCHED]):
+                self._leanings.append(self._mix.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
 
     def _shifted(self, model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
         assert self._mix is not None

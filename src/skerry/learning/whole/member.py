@@ -53,10 +53,12 @@ class Member:
         self._trained = self._withheld = Loss()
         self._adjusts, self._averages = False, dict[bool, Loss]()
         self._fit: Fit | None = None
+        self._leaning: float | None = None
 
     def reading(self) -> Reading:
         evidence, average = self._source.shift.evidence(self._rows), self._averages.get(self._adjusts, Loss())
-        return Reading(self._rows, evidence, self._source.classes, self._trained, self._withheld, average, self._fit)
+        losses = self._trained, self._withheld, average
+        return Reading(self._rows, evidence, self._source.classes, *losses, self._fit, self._leaning)
 
     def send(
         self, steering: Steering, rows: int, has_time: Callable[[], bool] = lambda: True, size: float = 1.0
@@ -64,6 +66,7 @@ class Member:
         """At the replica's weights, on as many of these rows as there is time for, but enough to hide one."""
         replica, source, self._adjusts = self._replica, self._source, steering.adjusts
         source.shift.adjust(steering.adjusts)
+        source.shift.take_leaning()
         wanted = source.begin_pass(steering, min(self._rows, max(rows, self._least_rows)))
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
         self._trained = self._withheld = Loss()
@@ -81,7 +84,7 @@ class Member:
                 source.on_error(UNSOUND)
         if not taken.rows or taken.rows < least:
             return None
-        self._trained = _finite(taken)
+        self._trained, self._leaning = _finite(taken), source.shift.take_leaning()
         try:
             gradients = zip(self._senders, replica.as_blocks(sums, taken.rows), strict=True)
             return [sender.send(gradient, size=size) for sender, gradient in gradients]
