@@ -15,7 +15,7 @@ from skerry.whole.views import View
 from skerry.whole.wire import Damaged
 
 SETTINGS, SHAPE = WholeSettings(), (200, 150)
-CODING = CodingSettings(up_bits=0.5, down_grid=1.45)
+CODING = CodingSettings(up_bits=0.5, down_grid=1.45, dead_zone=0.1)
 
 
 def noise(seed, shape=SHAPE):

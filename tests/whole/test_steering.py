@@ -88,8 +88,8 @@ def test_other_losses_bring_no_retreat(loss_at):
 
 
 def test_members_count_by_rows_or_else_by_the_rarity_of_their_classes():
-    shares = visits(lambda site, _: Reading(100 + 200 * (site == 9)))[-1].shares
-    assert shares[9] == pytest.approx(3 * shares[19])
+    first, *_, last = visits(lambda site, _: Reading(100 + 200 * (site == 9)))[9::CELLS]
+    assert [each.shares[9] / each.shares[19] for each in (first, last)] == pytest.approx([math.sqrt(3), 3], rel=0.005)
     last = visits(lambda site, _: Reading(100, classes={0: 90, 2: 10} if site == 9 else {0: 100}))[-1]
     assert last.classes == (7990, 0, 10) and last.shares[9] > 50 * last.shares[19]
 

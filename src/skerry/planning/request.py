@@ -32,8 +32,8 @@ class Split:
     fewest_turns: int = 3  # in a lap: two would not pay for their hand-overs
     correction_bits: float = 6.0  # on a usual budget
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
-    whole_gossip_share: float = 0.1  # in place of `gossip_share`, where whole passes follow
-    visit_rows: int = 1024  # the most that a member takes in a whole pass
+    whole_gossip_share: float = 0.04  # in place of `gossip_share`, where whole passes follow
+    visit_rows: int = 2048  # the most that a member takes in a whole pass
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -19,7 +19,8 @@ class Payloads(NamedTuple):
 
 
 _CODING = WholeSettings().coding
-MATRIX_BITS = Payloads(math.log2(4.13 / _CODING.down_grid), 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits)
+_CHANGE_BITS = math.log2(4.13 / _CODING.down_grid / (1 + _CODING.dead_zone / 2))
+MATRIX_BITS = Payloads(_CHANGE_BITS, 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits)
 VECTOR_BITS = Payloads(4.5, 5, 16)  # for each weight too
 BLOCK_BYTES = 40  # of headers, in each message
 CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton

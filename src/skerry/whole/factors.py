@@ -18,6 +18,7 @@ from skerry.whole.wire import Damaged, Integers
 
 WEAKEST = 1e-7  # of a direction's energy, against the strongest's: float32 resolves no more
 COARSEST = 1.5  # of a direction's spacing, against its spread
+MOST_BITS = 5.0  # a value, where a matrix has fewer directions than its message has room for
 _GROUPS = 8, 4, 2  # the directions are coded in groups of like precision, which end at these parts of the rank
 ARRAYS = 2 + len(_GROUPS)
 
@@ -34,7 +35,7 @@ class Factors:
         level = wire.rung_of(spread(values))
         values, (height, width) = values / wire.size_of(level), values.shape
         energies, right = _strongest(values, min(rank, height, width))
-        logs = np.log(energies)
+        logs, bits = np.log(energies), max(bits, min(MOST_BITS, bits * rank / len(energies)))
         spacings = np.minimum(spacing_for(bits) * np.exp(slope / 2 * (logs.mean() - logs)), COARSEST)[:, None]
         rights = np.rint(right * (math.sqrt(width) / spacings)).astype(np.float32)
         gram = (rights @ rights.T).astype(np.float64)

@@ -65,7 +65,7 @@ def read(block: Block, message: bytes) -> Values:
 
 def _rank(block: Block, settings: CodingSettings) -> int:
     rank = settings.up_bits * block.size / sum(block.shape) / settings.factor_bits
-    return min(math.ceil(rank * (FINE_RANKS * block.fineness if block.fineness > 1 else 1) - 0.3), *block.shape)
+    return math.ceil(rank * (FINE_RANKS * block.fineness if block.fineness > 1 else 1) - 0.3)
 
 
 def _label(block: Block) -> bytes:

@@ -21,6 +21,7 @@ from skerry.whole.steps import Pace
 
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
 USUAL_MEMBERS = 32  # whose shares add up to about 1
+SMALL_SITE = 0.25  # of the mean site's share
 MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8 points at 0.25
 MEMORY = 0.04  # the share of all visits over which losses are averaged
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
@@ -111,7 +112,7 @@ def steer(
         attempt=attempt,
         is_unlike=is_unlike,
         adjusts=adjusts,
-        shares=_shares(now, readings),
+        shares={member: _tempered(each, progress) for member, each in _shares(now, readings).items()},
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
         left_out=found,
@@ -149,6 +150,11 @@ def _shares(known: Steering, readings: Mapping[int, Reading]) -> dict[int, float
         return min(1.0, worth / whole if worth and whole else reading.rows / known.rows)
 
     return {member: part(each) * sites / USUAL_MEMBERS for member, each in readings.items()}
+
+
+def _tempered(share: float, progress: float) -> float:
+    """A few large sites would make most of each pass. So they count by a root at first, and in full by the end."""
+    return share / math.pow(max(1.0, share * USUAL_MEMBERS / SMALL_SITE), (1 - progress**4) / 2)
 
 
 def _is_sound(member: int, reading: Reading) -> bool:

@@ -69,8 +69,9 @@ class Muon(Rule):
         self.state["momentum"] = self._zeros()
 
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
-        step = self._direction(total)
-        rate = self.settings.rate * (self.settings.end_share if self.block.fineness > 1 else 1)
+        step, settings, (outputs, inputs) = self._direction(total), self.settings, self.block.pieces[0].shape
+        aspect = min(max(inputs / outputs, 1 / settings.most_aspect), settings.most_aspect)
+        rate = settings.rate * (settings.end_share if self.block.fineness > 1 else aspect)
         weights *= 1 - pace.decay
         self.stride = pace.rate * rate * float(self.block.units[0, 0])
         weights -= step * (self.stride / (spread(step) + TINY))
