@@ -118,3 +118,12 @@ def test_withheld_rows_do_not_judge_passes_that_draw_rare_classes_more_often():
     """An average that calls every row healthy has the lower loss on those."""
     reading = Reading(100, (), {0: 97, 1: 3}, Loss(45.0, 90), Loss(9.0, 10), Loss(1.0, 10))
     assert not visits(lambda *_: reading)[-1].attempt.number
+
+
+def test_uneven_sites_get_a_lower_rate():
+    def highest(rows_of):
+        return max(each.pace.rate for each in visits(lambda site, _: Reading(rows_of(site // CELLS)))[VISITS // 4 :])
+
+    even = highest(lambda _: 100)
+    assert highest(lambda seat: 10_000 if seat % 2 else 10) == pytest.approx(even / math.sqrt(2), rel=0.01)
+    assert highest(lambda seat: 10 if seat else 10_000) == pytest.approx(0.6 * even, rel=0.01)

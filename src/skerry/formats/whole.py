@@ -14,12 +14,12 @@ Grid = Annotated[float, Meta(ge=0.01, le=8)]  # a spacing, against the spread of
 class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """How coarsely things are sent. Every message says how it was rounded, so a reader needs none of these."""
 
-    up_bits: Positive = 0.8  # for each weight of a matrix's gradient, which sets how many directions are sent
+    up_bits: Positive = 0.75  # for each weight of a matrix's gradient, which sets how many directions are sent
     factor_bits: Bits = 2.8  # for a value of the mean direction
     slope: Share = 0.8  # a direction's precision goes by this power of its strength
     kept: Share = 0.85  # of what those leave out, for the member's next pass
     row_grid: Grid = 1.0  # of an embedding's gradient
-    down_grid: Grid = 1.5  # of the change to a view. This costs about 1.3 bits a weight
+    down_grid: Grid = 1.7  # of the change to a view. This costs about 1.1 bits a weight
     dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.2  # in spacings: a change is rounded this much towards 0
     shaping: Annotated[float, Meta(ge=0)] = 0.25  # rounding spares directions this steep, against the mean; 0 is off
     state_grid: Grid = 1.0  # of the weights in a state, against the last step
@@ -44,7 +44,7 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing
     decay: Annotated[float, Meta(ge=0)] = 0.3  # how far matrices fade over all passes, as a logarithm
     decay_slope: Annotated[float, Meta(ge=0)] = 50.0  # and how that grows with the withheld loss over the trained one
-    most_decay: Annotated[float, Meta(ge=0)] = 10.0
+    most_decay: Annotated[float, Meta(ge=0)] = 8.0
     balanced_decay: Annotated[float, Meta(ge=0)] = 2.0  # in their place, where rare classes are drawn more often
     harm: Positive = 0.5  # an early rise of the loss by this share takes the passes back to the average
     caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates

@@ -22,6 +22,7 @@ from skerry.whole.steps import Pace
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
 USUAL_MEMBERS = 32  # whose shares add up to about 1
 SMALL_SITE = 0.25  # of the mean site's share
+LEAST_EVENNESS = 0.6
 MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8 points at 0.25
 MEMORY = 0.04  # the share of all visits over which losses are averaged
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
@@ -58,6 +59,7 @@ class Steering(Struct, frozen=True, array_like=True):
     late_loss: float | None = None
     left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
     leaning: float = 0.0  # a fading mean of the cells' medians
+    evenness: float = 1.0  # a fading mean too. The rate goes by it
 
     @property
     def sites(self) -> int:
@@ -103,16 +105,20 @@ def steer(
     attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
     attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
-    decay = decay_for(settings.pace, None if is_unlike else now.overfit)
+    shares = _shares(now, readings)
+    evenness = kept * last.evenness + (1 - kept) * _evenness(list(shares.values()))
+    decay = evenness * decay_for(settings.pace, None if is_unlike else now.overfit)
     decay = settings.pace.balanced_decay if is_redrawn else decay
+    pace = attempt.pace(settings.pace, decay, progress, share)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=attempt.pace(settings.pace, decay, progress, share),
+        pace=pace._replace(rate=evenness * pace.rate),
+        evenness=evenness,
         attempt=attempt,
         is_unlike=is_unlike,
         adjusts=adjusts,
-        shares={member: _tempered(each, progress) for member, each in _shares(now, readings).items()},
+        shares={member: _tempered(each, progress) for member, each in shares.items()},
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
         left_out=found,
@@ -150,6 +156,11 @@ def _shares(known: Steering, readings: Mapping[int, Reading]) -> dict[int, float
         return min(1.0, worth / whole if worth and whole else reading.rows / known.rows)
 
     return {member: part(each) * sites / USUAL_MEMBERS for member, each in readings.items()}
+
+
+def _evenness(shares: list[float]) -> float:
+    """Uneven members make a pass as noisy as fewer even ones would. This is the root of that fraction."""
+    return max(LEAST_EVENNESS, sum(shares) / math.hypot(*shares) / math.sqrt(len(shares))) if any(shares) else 1.0
 
 
 def _tempered(share: float, progress: float) -> float:
