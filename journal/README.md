@@ -87,6 +87,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong | Open |
 | [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current |
 | [steering-whole-passes](steering-whole-passes.md) | Whole passes take many rows, decay only as far as they overfit, and go back to a start that they harm | Current |
+| [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
 

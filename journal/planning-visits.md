@@ -13,7 +13,7 @@ Whole passes gain 0.15 to 0.3 points for each tenth more bytes, so every reserve
 Sketched turns end in passes of all sites, after which each holds the correction. After visits only one cell does, so every site passes it on once, which takes what the seal's reserve had for a latecomer.
 A site with fewer than 32 neighbours keeps enough for a quarter of them to serve one. Not tried: a correction of 6 bits for 8, which would buy 2% more visits.
 
-Gossip gets a tenth, which is free: its core makes the commit so cheap that visits get 3.8 M, against 3.3 M with no gossip (`wakes` at 200 sites: 87.5 against 83.0). Closing passes lost 0.2 to 0.5 points, so there are none.
+Gossip got a tenth, and [now gets 4%](tuning-whole-passes.md). That is free: its core makes the commit so cheap that visits get 3.8 M, against 3.3 M with no gossip (`wakes` at 200 sites: 87.5 against 83.0). Closing passes lost 0.2 to 0.5 points, so there are none.
 
 ## Time
 

@@ -1,7 +1,7 @@
 # The step and the steering of whole passes
 
 **Decision:** a member takes up to 1,024 rows. The decay is next to nothing until withheld rows show overfitting. Passes that harm a good start go back to it, and lower their rate.
-No sketched passes follow. [Accuracy](../docs/accuracy.md#simulated-with-whole-passes) has the result.
+No sketched passes follow. [Accuracy](../docs/accuracy.md#simulated-with-whole-passes) has the result. [A second round](tuning-whole-passes.md) has since changed the rows, the momentum, the bits and the loss.
 
 Every figure is one run at 600 sites on seed 1, unless it says otherwise, and 0.3 may be chance. On `pumps`, scored by balanced accuracy, a whole point may be.
 Most are from an earlier form of `experiments/whole/pooled.py`: the shipped views and steering, 648 passes, 128 rows a member, and pooled, unrounded gradients.

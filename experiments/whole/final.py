@@ -1,6 +1,8 @@
 """One trial of the learning simulator, and the mean score of the tenth of the sites that its final model serves worst.
 
-    python -m experiments.whole.final "task=gearbox sites=600 budget=5" [FILE]      # keeps the weights in FILE
+    python -m experiments.whole.final "task=gearbox sites=600 budget=5" [FILE]
+
+FILE gets the final weights.
 """
 
 import copy

@@ -84,7 +84,8 @@ def train(trial, run, settings):
             for site, own in zip(some.tolist(), means, strict=True):
                 sums = (Loss(WITHHELD_ROWS * each, WITHHELD_ROWS) for each in own)
                 readings[site] = Reading(readings[site].rows, (), {}, *sums)
-        for state, total in zip(states, replica.take_gradients(), strict=True):
+        replica.add_gradient(totals := {}, 1)
+        for state, total in zip(states, replica.as_blocks(totals, 1), strict=True):
             state.rule.steps += 1
             if steering.pace.retreats:
                 state.rule.retreat(state.weights)
