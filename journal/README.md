@@ -83,6 +83,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [turns](turns.md) | What turns gain in accuracy, and how the fleet finds their shape | Current |
 | [step](step.md) | A pass sketches a whitened gradient with error feedback, at 2 bits a value | Current |
 | [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
+| [memory](memory.md) | The copies of the model that a site holds, and the time of `plan` | Current |
 | [desk](desk.md) | The daemon holds the views and takes the owners' steps of whole passes | Current |
 | [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong | Open |
 | [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current |
