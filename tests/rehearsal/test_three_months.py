@@ -19,6 +19,7 @@ from tests.rehearsal.months import CLASSES, Month
 from tests.report.test_page import Page
 
 ALL_FAULTS, NO_ICE = (0.05, 0.05, 0.05), (0.05, 0.05, 0)
+pytestmark = pytest.mark.xdist_group("three months")
 
 
 @pytest.fixture(scope="module")
