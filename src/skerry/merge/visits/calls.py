@@ -95,11 +95,9 @@ class Calls:
         return found
 
     async def most(self, tasks: Mapping[asyncio.Task[Any], float], share: float) -> None:
-        """Waits for this share of the tasks, by their weights, and then a little for the others that have any."""
-        began, pending = now(), {task for task, weight in tasks.items() if weight and not task.done()}
-        while pending and math.fsum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
-            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        if pending:
+        """Like `until_done`, but it then waits a little for the others."""
+        began = now()
+        if pending := await until_done(tasks, share):
             took_s = now() - max(began, self.back_at)
             await asyncio.wait(pending, timeout=max(self.grace_s, self._leisure * GRACE_SHARE * took_s))
 
@@ -184,6 +182,14 @@ class Calls:
         if now() - began > self.prompt_s:
             self.back_at = now()
         return self.back_at
+
+
+async def until_done(tasks: Mapping[asyncio.Task[Any], float], share: float) -> set[asyncio.Task[Any]]:
+    """Waits for this share of the tasks, by their weights. Returns the others that have any."""
+    pending = {task for task, weight in tasks.items() if weight and not task.done()}
+    while pending and math.fsum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
+        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    return pending
 
 
 async def held(task: asyncio.Future[Payloads | None], hold_s: float) -> Fetched:

@@ -12,9 +12,10 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import KEEPERS
-from skerry.formats.align import Candidate
+from skerry.formats.align import Candidate, marked
 from skerry.formats.visit_messages import Copy, Fetched, Wanted
 from skerry.merge.chunks import Chunks
+from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background
@@ -107,4 +108,5 @@ class Closing:
             return None
         name, cells = await self._chunks.put(chunks), (context.topology.cell_of(context.me),)
         adjusts = setting.desk.told(roster.baton.steering).adjusts
+        course = rules.shaped(course, (site for state in states.values() for site in marked(state.members)))
         return Candidate(name, 0, course.passes, course.shaped_by, cells, adjusts, finished_by=course.finished_by)

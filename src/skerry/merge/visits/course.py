@@ -67,18 +67,25 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
     return replace(course, progress=progress, trouble=trouble, is_finishing=is_finishing)
 
 
-def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | None = None) -> Course:
-    """`senders` had a gradient in some step. The mean weight has now had `steps`: by default, one more."""
-    senders, took_s = list(senders), min(took_s, LONGEST * course.visit_s)
+def shaped(course: Course, senders: Iterable[int]) -> Course:
+    senders = list(senders)
     finishers = senders if course.is_finishing else []
     return replace(
         course,
+        shaped_by=bitmap([*marked(course.shaped_by), *senders]),
+        finished_by=bitmap([*marked(course.finished_by), *finishers]),
+    )
+
+
+def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | None = None) -> Course:
+    """`senders` had a gradient in some step. The mean weight has now had `steps`: by default, one more."""
+    took_s = min(took_s, LONGEST * course.visit_s)
+    return replace(
+        shaped(course, senders),
         tries=course.tries + 1,
         passes=course.passes + 1 if steps is None else max(round(steps), int(steps > 0)),
         visit_s=_towards(course, course.visit_s, took_s),
         elapsed_s=course.elapsed_s + took_s,
-        shaped_by=bitmap([*marked(course.shaped_by), *senders]),
-        finished_by=bitmap([*marked(course.finished_by), *finishers]),
     )
 
 

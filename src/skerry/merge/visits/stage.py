@@ -257,6 +257,9 @@ class Visits:
 
     async def _fetched(self, request: Fetch) -> Fetched:
         if request.wanted is Wanted.STATES:
+            visit = self._visit if self._visit and self._visit.number == request.number else None
+            if visit and await visit.is_stepping(request.which, request.hold_s):
+                return Fetched(is_coming=True)
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
             return Fetched(await self._setting.updates_since(request.which, request))

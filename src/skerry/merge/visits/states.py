@@ -20,13 +20,14 @@ HOLDERS = 4  # that a baton lists for each part
 class State(NamedTuple):
     message: bytes = b""
     steps: int = 0
+    members: bytes = b""  # a bitmap of those in the last one, which no baton has had
 
 
 _DATED = msgspec.msgpack.Decoder(tuple[int, State])  # with the number of the visit that made it
 
 
 def with_holders(baton: Baton, parts: int, owners: Mapping[int, Holder]) -> tuple[tuple[Holder, ...], ...]:
-    """`owners` have the states that the baton's visit has made, by part."""
+    """`owners` make the states of the baton's visit, by part."""
     holders = list(baton.holders or ((),) * parts)
     for part, owner in owners.items():
         holders[part] = (owner, *(each for each in holders[part] if each.site != owner.site))[:HOLDERS]

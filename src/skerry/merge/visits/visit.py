@@ -1,11 +1,12 @@
 """What a member does with a roster: it gets each lot's update, takes its gradient, and steps the lots that it owns.
 
 Every transfer is pulled, along a list of sites. A site that comes to itself in a lot's list of owners owns the lot.
+The baton goes on while gradients are still coming in, so the next owners are waiting when the states are made.
 """
 
 import asyncio
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from statistics import median
@@ -19,12 +20,13 @@ from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
-from skerry.merge.visits.calls import Calls, Payloads, held
+from skerry.merge.visits.calls import Calls, Payloads, held, until_done
 from skerry.merge.visits.dealing import STATE_MARGIN
 from skerry.merge.visits.states import State, States
 from skerry.waiting import Background, now
 
 MOST_UPDATES, MOST_GRADIENTS, MOST_STEPS = 0.85, 0.7, 0.85  # the shares that are waited for without limit
+NEAR_GRADIENTS = 0.35  # the share from which the baton need not wait for a step
 LOST_VISITS = 6  # or a lap, which is what going on from a view loses
 CATCH_UP_LAPS = 0.3  # after a visit of its cell
 LEAST_FRESH = 0.6  # of the model: a gradient at older views would do more harm than good
@@ -80,7 +82,9 @@ class Visit:
             for lot, each in enumerate(roster.lots)
             if self._is_sender or (is_open and me in each.owners)
         }
-        self._steps: dict[int, asyncio.Task[Payloads | None]] = {}
+        self._steps: dict[int, asyncio.Task[None]] = {}
+        self._near: dict[int, asyncio.Future[Payloads | None]] = {}  # the answers to `Wanted.STEPPING`
+        self._gathering: list[asyncio.Task[Payloads | None]] = []  # of gradients, for those steps
         self._updated = tasks.spawn(self._await_updates())
         self._gradients = tasks.spawn(self._take_gradients())
         self.is_passed, self.owned = False, 0.0  # the share of the model
@@ -112,12 +116,12 @@ class Visit:
         await (self._until_updated() if self._context.me in self.roster.line[:2] else asyncio.wait([self._gradients]))
 
     async def steps(self) -> tuple[dict[int, Holder], set[int]]:
-        """Who has stepped each part, and whose gradients they had."""
+        """Who steps each part, and whose gradients they have had."""
         owners, senders = dict[int, Holder](), set[int]()
 
         async def ask(lot: int) -> None:
             for site in self.roster.lots[lot].owners:
-                if found := await self._calls.fetch(site, self.request(Wanted.STEPPED, [lot])):
+                if found := await self._calls.fetch(site, self.request(Wanted.STEPPING, [lot])):
                     made = (Holder(site, self.number, n) for n in msgspec.msgpack.decode(found[1], type=list[int]))
                     owners.update(zip(self.roster.lots[lot].parts, made, strict=True))
                     return senders.update(marked(found[0]))
@@ -128,11 +132,24 @@ class Visit:
             task.cancel()
         return owners, senders
 
+    async def is_stepping(self, parts: Sequence[int], hold_s: float) -> bool:
+        """Still, after a wait."""
+        tasks = [task for lot, task in self._steps.items() if set(parts).intersection(self.roster.lots[lot].parts)]
+        return bool(tasks and (await asyncio.wait(tasks, timeout=hold_s))[1])
+
     def pass_on(self) -> None:
-        """A step would now come too late. Updates go on, since the next visit would need them."""
+        """A step that is not near would now come too late. Updates go on, since the next visit would need them."""
+
+        async def stop_gradients() -> None:
+            await asyncio.sleep(self.roster.baton.course.visit_s / 2 + self._calls.prompt_s)
+            for task in self._gradients, *self._gathering:
+                task.cancel()
+
         self.is_passed = True
-        for task in (self._gradients, *self._steps.values()):
-            task.cancel()
+        self._tasks.spawn(stop_gradients())
+        for lot, near in self._near.items():
+            if not near.done():
+                self._steps[lot].cancel()
 
     async def answer(self, request: Fetch) -> Fetched:
         """To a request about one lot."""
@@ -140,16 +157,16 @@ class Visit:
             return Fetched()
         parts = self.roster.lots[lot].parts
         if request.wanted is Wanted.GRADIENTS:
-            found = Fetched() if self.is_passed else await held(self._gradients, request.hold_s)
+            found = await held(self._gradients, request.hold_s)
             self._unasked -= self._share(lot) if found.payloads else 0
             return Fetched(tuple(found.payloads[part] for part in parts)) if found.payloads else found
-        if request.wanted is Wanted.STEPPED and self.is_passed:
+        if request.wanted is Wanted.STEPPING and self.is_passed:
             return Fetched(())
-        if request.wanted is Wanted.STEPPED and lot in self._steps:
-            return await held(self._steps[lot], request.hold_s)
+        if request.wanted is Wanted.STEPPING and lot in self._steps:
+            return await held(self._near[lot], request.hold_s)
         if (found := await held(self._updates[lot], request.hold_s)).payloads is None:
             return found
-        if request.wanted is Wanted.STEPPED:
+        if request.wanted is Wanted.STEPPING:
             return Fetched(is_coming=lot in self._steps)
         return Fetched(await self._setting.updates_since(parts, request))
 
@@ -167,7 +184,7 @@ class Visit:
             request = replace(self.request(Wanted.UPDATES, [lot], each.parts), is_urgent=is_urgent)
             if await self._copy(site, request, each.parts):
                 if stand_ins[:1] == [me] and not self.is_passed:
-                    self._steps[lot] = self._tasks.spawn(self._stand_by(lot))
+                    self._begin_step(lot, self._stand_by(lot))
                 return ()
         return None
 
@@ -202,7 +219,7 @@ class Visit:
             await self._desk.follow(part, states[part].message)
         self.owned += self._share(lot)
         self._context.emit("visit_followed", number=self.number, parts=len(parts))
-        self._steps[lot] = self._tasks.spawn(self._step(lot, states))
+        self._begin_step(lot, self._step(lot, states))
         return ()
 
     async def _copy_best(self, part: int) -> None:
@@ -213,34 +230,59 @@ class Visit:
             if request.lineages == (wanted,) or await self._copy(site, request, [part]):
                 return
 
-    async def _stand_by(self, lot: int) -> Payloads | None:
+    def _begin_step(self, lot: int, work: Coroutine[None, None, None]) -> None:
+        near = self._near[lot] = asyncio.Future[Payloads | None]()
+        self._steps[lot] = self._tasks.spawn(work)
+        self._steps[lot].add_done_callback(lambda _: None if near.done() else near.set_result(None))
+
+    async def _stand_by(self, lot: int) -> None:
         """For an owner that leaves after it has sent its change."""
         each = self.roster.lots[lot]
         await self._until_updated()
-        if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPED, [lot])) is not None:
-            return None
+        if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPING, [lot])) is not None:
+            return
         if not (self._may_stand_in() and self._can_pass_on(lot)):
-            return None
+            return
         states = await self._setting.states_of(self.roster, each.parts, must=False)
-        return await self._step(lot, states) if len(states) == len(each.parts) else None
+        if len(states) == len(each.parts):
+            await self._step(lot, states)
 
-    async def _step(self, lot: int, states: dict[int, State]) -> Payloads | None:
+    async def _step(self, lot: int, states: dict[int, State]) -> None:
         roster, parts, request = self.roster, self.roster.lots[lot].parts, self.request(Wanted.GRADIENTS, [lot])
         size_bytes = self._plan.gradient_bytes * self._share(lot)
         await self._until_updated()
         tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, size_bytes)) for s in roster.senders}
+        weights = {task: site not in roster.slow for site, task in tasks.items()}
+        self._gathering += tasks.values()
+
+        def so_far() -> dict[int, Payloads]:
+            came = {site: task.result() for site, task in tasks.items() if task.done() and not task.cancelled()}
+            return {site: found for site, found in came.items() if found and len(found) == len(parts)}
+
+        def tell() -> None:
+            if not self._near[lot].done():
+                members = [*so_far(), *(site for part in parts for site in marked(states[part].members))]
+                steps = [states[part].steps + bool(so_far()) for part in parts]
+                self._near[lot].set_result((bitmap(members), msgspec.msgpack.encode(steps)))
+
+        async def tell_early() -> None:
+            await until_done(weights, NEAR_GRADIENTS)
+            if so_far():
+                tell()
+
         try:
-            await self._calls.most({task: site not in roster.slow for site, task in tasks.items()}, MOST_GRADIENTS)
+            await asyncio.gather(tell_early(), self._calls.most(weights, MOST_GRADIENTS))
+            tell()
+            sent = so_far()
         finally:
-            came = {site: task for site, task in tasks.items() if not (task.cancel() or task.cancelled())}
-        sent = {site: found for site, task in came.items() if (found := task.result()) and len(found) == len(parts)}
+            for task in tasks.values():
+                task.cancel()
         for place, part in enumerate(parts if sent else ()):
             gradients = {site: found[place] for site, found in sent.items()}
             message = await self._desk.step(part, states[part].message, gradients, roster.baton.steering)
-            states[part] = State(message, states[part].steps + 1)
+            states[part] = State(message, states[part].steps + 1, bitmap(sent))
         self._setting.states.put(self.number, states)
         self._context.emit("visit_stepped", number=self.number, parts=len(parts), members=len(sent))
-        return bitmap(sent), msgspec.msgpack.encode([states[part].steps for part in parts])
 
     async def _until_updated(self) -> None:
         """Gradients are not due before then. But nobody should wait for a site whose own updates are stuck."""
