@@ -113,6 +113,7 @@ class Wanted(IntEnum):
     KEPT = 7  # nothing, once the peer has its chunks, and has passed them on
     SAFE = 8  # nothing, once the peer knows that enough members have them
     NEWS = 9  # like `VIEWS`, but only if the peer's are further on
+    STEPPED = 10  # nothing, once the peer's steps of these parts are over
 
 
 class Fetch(Message, frozen=True, tag=54):
@@ -125,6 +126,7 @@ class Fetch(Message, frozen=True, tag=54):
     lineages: tuple[Lineage, ...] = ()
     hold_s: Annotated[float, Meta(ge=0)] = 0
     is_urgent: bool = False  # others wait for the asker
+    awaits_step: bool = False  # for states that are still being made
 
 
 class Copy(Message, frozen=True, tag=55):

@@ -4,16 +4,18 @@ A majority must promise itself to it, so two callers seldom both begin a visit. 
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from statistics import median
 
 from msgspec.structs import replace
 
 from skerry.fleet.cells import majority, rotated
-from skerry.formats.visit_messages import Baton, Lot, Presence, RollCall, Roster
+from skerry.formats.visit_messages import Baton, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
 from skerry.merge.visits.dealing import best_view, deal, means, owning_bytes, unusable_bytes
+from skerry.merge.visits.states import last_owners
 from skerry.merge.visits.visit import Setting
 from skerry.waiting import Background, now
 
@@ -25,6 +27,7 @@ GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient,
 
 async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Callable[[], bool]) -> Payloads | None:
     """None if the cell has no majority, as far as this site can tell, or if all of its trainers are yet to come."""
+    baton = await _after_own_steps(setting, tasks, baton)
     context, calls, began = setting.context, setting.calls, now()
     quorum, waits = majority(len(context.members)), context.backoff(1 / 8, growth=1.5)
     while True:
@@ -54,6 +57,21 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
     telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
     await calls.most(dict.fromkeys(telling, 1), 0.5)
     return ()
+
+
+async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) -> Baton:
+    """If no other cell works, the baton is back before this cell's last steps, which a new roster would cancel."""
+    parts, began = defaultdict[Holder, list[int]](list), now()
+    for part, owner in last_owners(baton).items():
+        if owner.site in setting.context.members:
+            parts[owner].append(part)
+    if not parts:
+        return baton
+    asked = ((each.site, Fetch(Wanted.STEPPED, each.number, 0, tuple(parts[each]), awaits_step=True)) for each in parts)
+    asking = [tasks.spawn(setting.calls.fetch(*each)) for each in asked]
+    for task in (await asyncio.wait(asking, timeout=rules.LONGEST * baton.course.visit_s))[1]:
+        task.cancel()
+    return replace(baton, course=rules.delayed(baton.course, now() - began))
 
 
 async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence]) -> Roster:

@@ -109,4 +109,7 @@ class Closing:
         name, cells = await self._chunks.put(chunks), (context.topology.cell_of(context.me),)
         adjusts = setting.desk.told(roster.baton.steering).adjusts
         course = rules.shaped(course, (site for state in states.values() for site in marked(state.members)))
-        return Candidate(name, 0, course.passes, course.shaped_by, cells, adjusts, finished_by=course.finished_by)
+        steps = sum(setting.share([part]) * states[part].steps for part in parts)  # the baton counts promised ones too
+        return Candidate(
+            name, 0, max(1, round(steps)), course.shaped_by, cells, adjusts, finished_by=course.finished_by
+        )

@@ -234,7 +234,7 @@ class Visits:
         if closing and (self._may_end or baton.course.closings > cells):
             model = await closing.run() if baton.course.passes else None
             if model or not baton.course.passes or baton.course.closings > 2 * cells:
-                trouble = rules.cut_short(self._plan, baton.course)
+                trouble = rules.cut_short(self._plan, replace(baton.course, passes=model.passes if model else 0))
                 trouble = trouble if model or not baton.course.passes else rules.NO_RESULT
                 self._result = Result(model, self._desk.told(baton.steering), trouble)
                 self._changed.fire()
@@ -256,10 +256,12 @@ class Visits:
         return ()
 
     async def _fetched(self, request: Fetch) -> Fetched:
+        visit = self._visit if self._visit and self._visit.number == request.number else None
+        if request.awaits_step and visit and await visit.is_stepping(request.which, request.hold_s):
+            return Fetched(is_coming=True)
+        if request.wanted is Wanted.STEPPED:
+            return Fetched(())
         if request.wanted is Wanted.STATES:
-            visit = self._visit if self._visit and self._visit.number == request.number else None
-            if visit and await visit.is_stepping(request.which, request.hold_s):
-                return Fetched(is_coming=True)
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
             return Fetched(await self._setting.updates_since(request.which, request))

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.formats.visit_messages import Baton, Fetch, Holder, Wanted
 from skerry.merge.pieces.piece_store import PieceStore
@@ -34,6 +35,13 @@ def with_holders(baton: Baton, parts: int, owners: Mapping[int, Holder]) -> tupl
     return tuple(holders)
 
 
+def last_owners(baton: Baton) -> dict[int, Holder]:
+    """By part, those of the last visit that had any. Only their steps are waited for, since an earlier one is stuck."""
+    newest = {part: each[0] for part, each in enumerate(baton.holders) if each}
+    number = max((each.number for each in newest.values()), default=0)
+    return {part: each for part, each in newest.items() if each.number == number}
+
+
 class States:
     def __init__(self, store: PieceStore, calls: Calls) -> None:
         self._store, self._calls = store, calls
@@ -60,10 +68,11 @@ class States:
         """The newest state in reach, of each of those parts that has any."""
         holders = {part: list(baton.holders[part]) if baton.holders else [] for part in sizes_bytes}
         states = {part: State() for part in sizes_bytes if not holders[part]}
-        downloads = asyncio.Semaphore(DOWNLOADS)
+        downloads, stepping = asyncio.Semaphore(DOWNLOADS), set(last_owners(baton).values())
 
         async def ask(parts: Sequence[int], holder: Holder) -> None:
             request = Fetch(Wanted.STATES, holder.number, which=tuple(parts), is_urgent=True)
+            request = replace(request, awaits_step=holder in stepping)
             async with downloads:
                 found = await self._calls.fetch(holder.site, request, sum(sizes_bytes[part] for part in parts))
             for part, (made_in, state) in zip(parts, map(_DATED.decode, found or ()), strict=False):

@@ -59,6 +59,8 @@ class Setting:
                 self.context.emit("visit_state_lost", number=baton.number, part=part)
                 steps = max(0, baton.holders[part][0].steps - len(self.context.plan.cells))
                 states[part] = State(await self.desk.state_of_view(part), steps)
+            elif baton.holders[part][0].steps <= 1:  # the state before that one is the average, which all have
+                states[part] = State()
         return states
 
     async def updates_since(self, parts: Sequence[int], request: Fetch) -> Payloads | None:

@@ -1,0 +1,80 @@
+"""Faults between an owner's word that its step is near, with which the baton goes on, and that step."""
+
+import asyncio
+
+from simulator.desk import StandInDesk, _steering
+from simulator.orders import give_order
+from simulator.plans import HOUR_S, planned_passes
+from simulator.visit_checks import mean_steps, sealed_states
+from tests.simulator.telling import DAY_S, run_to, story
+
+
+def visiting(cells, cell_size, **setting):
+    setting = {"turns": "whole", "passes": 4, "steps": 4, "coarse": True, "duration_s": 12 * HOUR_S, **setting}
+    return story(cells * cell_size, cell_size=cell_size, parameters=4_000_000, **setting)
+
+
+def run_to_visit(fleet, number):
+    history = fleet.history
+    assert fleet.run_until(lambda: history[-1].name == "visit" and history[-1].fields["number"] == number, DAY_S)
+
+
+def hang_steps(monkeypatch, visit, parts):
+    async def step(desk, part, state, gradients, steering, original=StandInDesk.step):
+        if _steering(steering).visits == visit and part in parts and part not in hung:
+            hung[part] = desk._site
+            await asyncio.Future()
+        return await original(desk, part, state, gradients, steering)
+
+    hung = {}
+    monkeypatch.setattr(StandInDesk, "step", step)
+    return hung
+
+
+def steps_by_part(fleet):
+    assert fleet.finish(DAY_S)
+    return [state.steps for state in sealed_states(fleet, fleet.finals[0].manifest)]
+
+
+def test_a_baton_that_comes_straight_back_from_an_idle_cell_cancels_no_step():
+    with visiting(2, 5, parts=5, round_trip_s=0.05) as (fleet, trouble):
+        run_to_visit(fleet, 1)
+        for site in fleet.plan.cells[1]:
+            trouble.break_trainer(site)
+            trouble.crash(site)()
+        run_to(fleet, "visits_over")
+        (states,) = fleet.annals.corrections.values()
+        assert min(state.gradients for state in states) >= 5 * planned_passes(fleet.plan)
+
+
+def test_an_owner_that_restarts_before_the_first_step_of_all_loses_only_that(monkeypatch):
+    hung = hang_steps(monkeypatch, 1, [0])
+    with visiting(2, 5, parts=5) as (fleet, trouble):
+        run_to_visit(fleet, 2)
+        assert fleet.run_until(lambda: hung, DAY_S)
+        trouble.crash(hung[0])()
+        steps = steps_by_part(fleet)
+        assert steps[0] == max(steps) - 1
+
+
+def test_only_one_visit_waits_for_a_step_that_hangs(monkeypatch):
+    hung = hang_steps(monkeypatch, 3, [4])
+    with visiting(5, 5, parts=5, passes=2) as (fleet, trouble):
+        trouble.slow_arithmetic(0, 1)  # so that the checks know of a fault
+        steps = steps_by_part(fleet)
+        assert hung and min(steps) >= max(steps) - 2
+
+
+def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
+    hung = hang_steps(monkeypatch, 5, range(5))
+    with visiting(2, 5, parts=5) as (fleet, trouble):
+        run_to_visit(fleet, 5)
+        for site in range(10):
+            give_order(fleet, site, fleet.cutoff_s, quick=True)
+        run_to_visit(fleet, 6)
+        fleet.run_for(30)
+        for site in set(hung.values()):
+            trouble.crash(site)()
+        assert fleet.finish(DAY_S)
+        manifest = fleet.finals[0].manifest
+        assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 4
