@@ -1,15 +1,16 @@
 """Whole passes keep their pace on fast links that lose packets, with slow and absent members."""
 
 import dataclasses
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
 
+from simulator.desk import StandInDesk
 from simulator.faults import Trouble
 from simulator.fleet import simulate
-from simulator.plans import Setting
+from simulator.plans import Setting, planned_passes
 from simulator.transport import SimulatedTransport
 from skerry.budget.meter import Purpose
 from skerry.merge.visits.gauge import Gauge
@@ -18,11 +19,11 @@ from tests.simulator.telling import DAY_S, run_to
 SITES, LAPS = 24, 12
 
 
-def planned(room):
+def planned(room, **setting):
     """The visits have `room` times their forecast."""
     fast = Setting(SITES, 8, rate_bytes_s=2e6, round_trip_s=0.02, turns="whole", passes=LAPS, steps=4, coarse=True)
-    plan = fast.plan()
-    visits = replace(plan.align.visits, duration_s=room * plan.align.visits.visit_s * 3 * LAPS)
+    plan = dataclasses.replace(fast, **setting).plan()
+    visits = replace(plan.align.visits, duration_s=room * plan.align.visits.visit_s * planned_passes(plan))
     return replace(plan, align=replace(plan.align, visits=visits))
 
 
@@ -79,3 +80,21 @@ def test_a_fleet_that_is_short_of_time_waits_less_for_the_absent():
 def test_the_time_of_roll_calls_counts_towards_the_end():
     took_s, _, allowed_s = with_a_silent_site_in_each_cell(room=2)
     assert took_s < 1.1 * allowed_s
+
+
+STARVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same members miss every short grace")
+
+
+@pytest.mark.parametrize("room", [10, pytest.param(1, marks=STARVED)])
+def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_steps(monkeypatch, room):
+    async def step(desk, part, state, gradients, steering, original=StandInDesk.step):
+        steps.update(list(gradients))
+        return await original(desk, part, state, gradients, steering)
+
+    steps = Counter()
+    monkeypatch.setattr(StandInDesk, "step", step)
+    with simulate(planned(room, sites=16, parameters=20_000_000, passes=8), 0, parts=4) as fleet:
+        for cell in fleet.plan.cells:
+            Trouble(fleet).slow_arithmetic(cell[3], 3)
+        run_visits(fleet)
+    assert min(steps[site] for site in range(16)) >= max(steps.values()) / 2
