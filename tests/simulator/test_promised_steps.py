@@ -66,15 +66,16 @@ def test_only_one_visit_waits_for_a_step_that_hangs(monkeypatch):
 
 
 def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
-    hung = hang_steps(monkeypatch, 5, range(5))
+    hung = hang_steps(monkeypatch, 2, range(5))
     with visiting(2, 5, parts=5) as (fleet, trouble):
-        run_to_visit(fleet, 5)
+        run_to_visit(fleet, 2)
         for site in range(10):
             give_order(fleet, site, fleet.cutoff_s, quick=True)
-        run_to_visit(fleet, 6)
+        run_to_visit(fleet, 3)
         fleet.run_for(30)
         for site in set(hung.values()):
             trouble.crash(site)()
         assert fleet.finish(DAY_S)
         manifest = fleet.finals[0].manifest
-        assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 4
+        assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 1
+        assert set(manifest.corrections[0].shaped_by) == {f"site-{site}" for site in fleet.plan.cells[0]}

@@ -107,7 +107,7 @@ class Wanted(IntEnum):
     VIEWS = 1  # what takes the asker's views of these parts to the peer's, as they are
     UPDATES = 2  # the same, once the peer has this visit's changes of a lot
     GRADIENTS = 3  # for a lot
-    STEPPING = 4  # once the peer's step of a lot is near: some members that shape its states, and each part's steps
+    STEPPING = 4  # once the peer's step of a lot is near: the members of the step before, and each part's steps
     PASSED = 5  # nothing, once the baton has gone on
     MADE = 6  # in the last visit: the `Candidate` that the peer has made
     KEPT = 7  # nothing, once the peer has its chunks, and has passed them on

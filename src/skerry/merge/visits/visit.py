@@ -118,7 +118,7 @@ class Visit:
         await (self._until_updated() if self._context.me in self.roster.line[:2] else asyncio.wait([self._gradients]))
 
     async def steps(self) -> tuple[dict[int, Holder], set[int]]:
-        """Who steps each part, and whose gradients they have had."""
+        """Who steps each part, and whose gradients were in the steps before."""
         owners, senders = dict[int, Holder](), set[int]()
 
         async def ask(lot: int) -> None:
@@ -263,7 +263,7 @@ class Visit:
 
         def tell() -> None:
             if not self._near[lot].done():
-                members = [*so_far(), *(site for part in parts for site in marked(states[part].members))]
+                members = [site for part in parts for site in marked(states[part].members)]
                 steps = [states[part].steps + bool(so_far()) for part in parts]
                 self._near[lot].set_result((bitmap(members), msgspec.msgpack.encode(steps)))
 
