@@ -108,6 +108,8 @@ Each file records one design decision or one bug: the problem, every option that
 | File | Decision | State |
 | --- | --- | --- |
 | [planning-visits](planning-visits.md) | How many visits a plan pays for | Current |
+| [passes-from-a-parent](passes-from-a-parent.md) | Whole passes from a parent | Current |
+| [small-models](small-models.md) | Small models in large fleets | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Current |
 | [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
 | [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |

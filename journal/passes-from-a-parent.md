@@ -32,7 +32,7 @@ With pooled, unrounded gradients of 160 rows a member, straight from the parent.
 | A third, decaying towards the parent | | | 98.2 | 94.7 |
 | **A third, and a retreat once rows are known by heart** | | | | **96.7** |
 
-A good parent wants a ninth and a poor one a third, and a retreat costs under a tenth of the passes. With few rows and a new class, neither old check fired. The trained loss only fell, and the new class made the average's loss so high that anything beat it.
+A good parent wants a ninth and a poor one a third, and a retreat costs up to a tenth of the passes. With few rows and a new class, neither old check fired. The trained loss only fell, and the new class made the average's loss so high that anything beat it.
 But an eighth of the way in, the withheld loss was 2.7 times the trained one, against 1.1 with all rows. The new check fires only once, since withheld rows that are merely harder would trip it at every rate.
 
 ## Limits

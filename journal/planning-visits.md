@@ -55,5 +55,5 @@ The same bytes buy several times as many sketched passes, so whole ones win only
 
 So "auto" takes them from 128 sites and 300 planned passes on, or from 200 passes with 512 sites. The model must train 500,000 weights: `provinces`, with 230,000, scored 80 against 88 even with 36 laps.
 It must have no BatchNorm: `vibration` scored 80.9 against 88.7 at 200 sites, and was not measured at 600.
-A run with a parent, or with a tenth of its values frozen, keeps sketched turns, which stop early and so keep a good start. That is a precaution, and was not measured.
+[A run with a parent takes them too](passes-from-a-parent.md). One with a tenth of its values frozen keeps sketched turns, which stop early and so keep a good start. That is a precaution, and was not measured.
 A rehearsal chooses by its own plan, so one of few sites, or one so short that processors limit the passes, can take sketched turns where the real fleet would not.

@@ -54,7 +54,7 @@ In those same pooled runs. The second model is `gearbox`'s residual MLP with Bat
 
 A point did not seem worth two more statistics for each layer, so the slopes are not built.
 In the whole simulator, at 300 sites and a quarter of the usual rows, that MLP scored 85.9 with whole passes and 82.7 with sketched ones.
-VIBRATION
+`vibration` lost 8 points by them at 200 sites, so BatchNorm still gets sketched passes.
 
 ## Not tried
 

@@ -62,7 +62,7 @@ or the withheld loss is half again the average's. That can repeat. A report is a
 | With a fresh last layer and no local training. No loss rises, so nothing is noticed | 86.6 |
 
 In the whole simulator, such a backbone had a fresh last layer and one sensor's sign flipped, at 300 sites of 250 rows, with 128 local steps. Whole passes went back once, and took an average of 77.2 to 96.9.
-Sketched ones began at 94.6, since their plan has more gossip, and lost, so that their average shipped. A parent and frozen weights were not tried, and the planner gives those sketched passes.
+Sketched ones began at 94.6, since their plan has more gossip, and lost, so that their average shipped. Frozen weights were not tried, and get sketched passes. [A parent has its own rates](passes-from-a-parent.md).
 
 **The rule first kept `pumps` at chance.** Its average calls every row healthy, and so has the lower loss on withheld rows, while the passes train for an even mix. Our trials had all begun from the initial weights.
 We saw it a tenth into the run on seed 701, and began that again with db18729. Where rows are drawn by class, withheld ones now judge nothing.
