@@ -112,6 +112,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [small-models](small-models.md) | Small models in large fleets | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Current |
 | [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
+| [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |
 | [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |
 | [uneven-fleets](uneven-fleets.md) | A poor or slow site takes a smaller part | Current |
 | [budget-split](budget-split.md) | How the planner shares the budget between gossip and the merge | Current; its preview is superseded by [merge-order](merge-order.md) |

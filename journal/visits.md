@@ -51,8 +51,8 @@ At 600 sites and the real size, one run each:
 | In spells of 5 minutes | 3a63a14 | 143 s | 254 steps in 270 visits. About 880 would fit |
 | In spells of a minute | 3a63a14 | 184 s | 211 steps in about 270 visits, and time allows about 680 visits of 900: a miss |
 
-The last three are 12 laps, and their churn began after the average. Two runs with churn through the commit had not got past it after 30 minutes of processor time,
-since every fetcher routes all of its pieces again whenever any peer comes or goes.
+The last three are 12 laps, and their churn began after the average. Two runs with churn through the commit had not got past it after 30 minutes of processor time.
+We blamed the fetchers, [wrongly](visits-in-a-hurry.md#a-wrong-diagnosis).
 
 ## What broke
 
