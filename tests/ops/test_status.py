@@ -1,10 +1,17 @@
+import asyncio
 import subprocess
 import sys
+from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
+from skerry.budget.ledger import Ledger
+from skerry.budget.meter import Purpose
+from skerry.daemon.daemon import Daemon
 from skerry.daemon.inspection import STATUS, SUMMARY, answer_inspection, read_answer
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
+from skerry.formats.plan import OBSERVER, BudgetPlan
 from skerry.formats.status import SiteStatus, Waiting
 from tests.ops.projects import skerry
 
@@ -83,3 +90,14 @@ def test_help_and_status_never_load_torch(project):
     for arguments in (["--help"], ["status", project.site("north")], ["status", project.observer]):
         command = [sys.executable, "-X", "importtime", "-m", "skerry", *arguments]
         assert "torch" not in subprocess.run(command, capture_output=True, text=True, check=True).stderr
+
+
+@pytest.mark.parametrize(("room_bytes", "is_sent"), [(100_000, True), (5000, False)])
+def test_evidence_is_paid_for_as_the_model_is_once_waiting_has_spent_the_allowance(room_bytes, is_sent):
+    ledger = Ledger(BudgetPlan(26_000, 81_000, 182_000, 20_000, 63_000, seal_bytes=77_000), 1_000_000)
+    ledger.charge(22_000, Purpose.OBSERVER)
+    ledger.finish()
+    ledger.charge(ledger.bulk_room - room_bytes, Purpose.PASSES)
+    whole = replace(snapshot("north"), evidence=bytes(4000))
+    daemon = SimpleNamespace(snapshot=lambda: whole, site=SimpleNamespace(account=SimpleNamespace(ledger=ledger)))
+    assert bool(read_answer(asyncio.run(Daemon._answer_inspection(daemon, OBSERVER, SUMMARY))).evidence) == is_sent

@@ -213,9 +213,13 @@ class Daemon:
             return await call_back(self.bundle, self.site.account, peer)
         if question == PULSE:
             return pulse(self.site.recorded_bytes(peer))
-        return answer_inspection(
-            question, self.snapshot, partial(self.site.account.ledger.spares, purpose=Purpose.OBSERVER)
-        )
+        ledger = self.site.account.ledger
+
+        def spares(amount: int) -> bool:
+            """Evidence is a part of the result, and may take half of what is left for the observer's download."""
+            return ledger.spares(amount, Purpose.OBSERVER) or ledger.affords(2 * amount, Purpose.OBSERVER, bulk=True)
+
+        return answer_inspection(question, self.snapshot, spares)
 
     def _trainer_socket(self) -> socket.socket:
         listener = socket.socket(socket.AF_UNIX)
