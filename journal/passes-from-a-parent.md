@@ -35,6 +35,9 @@ With pooled, unrounded gradients of 160 rows a member, straight from the parent.
 A good parent wants a ninth and a poor one a third, and a retreat costs up to a tenth of the passes. With few rows and a new class, neither old check fired. The trained loss only fell, and the new class made the average's loss so high that anything beat it.
 But an eighth of the way in, the withheld loss was 2.7 times the trained one, against 1.1 with all rows. The new check fires only once, since withheld rows that are merely harder would trip it at every rate.
 
+These figures predate the tuning of bd8e347f. After it, the last two columns scored 97.8 and 96.6, and `wakes` went from 96.6 to 97.6 at 300 sites.
+`turbine`, which has no normalisation, went from 91.4 to 92.6 before it, with half of its rows new.
+
 ## Limits
 
 - **A month of few rows with nothing new ended 0.4 below its parent** (97.1 for 97.5). The seal chooses between the passes and the average, and never the parent.

@@ -54,7 +54,17 @@ In those same pooled runs. The second model is `gearbox`'s residual MLP with Bat
 
 A point did not seem worth two more statistics for each layer, so the slopes are not built.
 In the whole simulator, at 300 sites and a quarter of the usual rows, that MLP scored 85.9 with whole passes and 82.7 with sketched ones.
-`vibration` lost 8 points by them at 200 sites, so BatchNorm still gets sketched passes.
+But at 600 sites and as few rows `vibration` scored 92.0, where an earlier sketched run has 94.3. So BatchNorm still gets sketched passes.
+
+## Small fleets, beside 0d75ece
+
+That release comes first. Runs had 256 local steps, or 64 and pooled cells at 96 sites, and used commits from 6bc444d to dacf7955. None lost a point. A blank was not run, nor was any other workload.
+
+| Sites | `turbine` | `wakes` | `provinces` | `signals` | `gearbox` | `echoes` | `temperatures` | `tiny` | `modes` | `flags` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 54.2, 59.7 | 36.4, 38.2 | 77.5, 80.5 | 94.2, 94.3 | 30.3, 30.3 | 31.3, 32.7 | 99.4, 99.4 | 57.6, 57.9 | 60.9, 60.3 | 95.3, 95.4 |
+| 16 | 78.5, 78.2 | 63.5, 64.1 | 78.1, 77.8 | 94.1, 94.1 | 27.5, 29.1 | 48.6, 49.6 | 99.5, 99.5 | 62.5, 62.6 | | |
+| 96 | 90.6, 90.5 | 77.1, 77.5 | 72.0, 71.7 | 92.9, 92.8 | | | | | | |
 
 ## Not tried
 
