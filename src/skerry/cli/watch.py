@@ -1,5 +1,6 @@
 """`skerry watch`"""
 
+import signal
 from contextlib import suppress
 from pathlib import Path
 
@@ -41,5 +42,6 @@ def command(bundle_path: Path, port: int, every_s: float | None) -> None:
                     click.echo(page.notice)
                 await watcher.run(observer)
 
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a script's background job inherits it ignored
     with open_logbook(bundle) as logbook, suppress(KeyboardInterrupt):
         uvloop.run(watch(Watcher(bundle.plan, logbook, every_s)))
