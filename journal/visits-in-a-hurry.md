@@ -23,6 +23,8 @@ The small model has 1.1M parameters, 16 Mbit/s, 3% of packets lost, a tenth of t
 
 A step has 2 to 3 members fewer for it. The large model still loses a quarter of its steps, to owners and holders that leave, and makes 67% of its plan where the aim is 80%.
 
+The same members missed every short grace, such as those with a processor three times slower. So gradients get the full grace in every other lap. The table predates that.
+
 Two things were tried and left out. Asking three random members for a lost owner's change, before its stand-ins, gained nothing (14.4 steps for 14.7).
 Blocks of 256 took the small model's visit from 4.4 to 3.3 s, but they learn a little less, and the planner already picks them when calm time is short.
 
@@ -35,7 +37,7 @@ The link's own gauge needs three strained connections for a whole patience. A sm
 | The quickest single download is under a third of the median member's | Nobody was slow. Lost packets hold every connection to a fifth of its link, so a slow one had half of the median |
 | Under 0.6 of the median, and under 0.3 of the plan | Right in the simulator. On real long links downloads share the downlink, and 3 sound members of 32 were slow |
 | The same, among [2,000 real sites](visits-at-scale.md) | Half were slow. Only owners fetch anything large, so whoever did not own looked slow, and never owned |
-| **Updates only, timed together, less a round trip, and only while time is short** | Ships. A wrong guess drains the others' bytes, which ends the hurry, and so the guess |
+| **Updates only, timed together, less a round trip, and only while time is short** | Ships. A wrong guess drains the others' bytes, which ends the hurry, and so the guess. Its gradient is still waited for |
 
 ## The early baton
 

@@ -54,6 +54,16 @@ def test_with_time_to_spare_no_timing_keeps_a_member_from_spending_its_bytes(mon
         assert {event.site for event in fleet.events("visit") if event.fields["owned"]} == set(range(SITES))
 
 
+def test_a_member_that_only_its_timings_call_slow_is_still_waited_for(monkeypatch):
+    rates = defaultdict(cycle([1, 2_000_000, 2_000_000, 2_000_000]).__next__)
+    monkeypatch.setattr(Gauge, "best_bytes_s", property(rates.__getitem__))
+    with simulate(planned(room=0.9), 0, parts=4) as fleet:
+        for site in range(SITES):
+            Trouble(fleet).slow_arithmetic(site, 1 + site / 100)
+        run_visits(fleet)
+        assert {event.fields["members"] for event in fleet.events("visit_stepped") if event.fields["number"] > 1} == {8}
+
+
 def test_on_long_links_that_carry_less_than_planned_nobody_sends_the_result_over_three_times():
     far = Setting(32, 16, 20_000_000, rate_bytes_s=250e3, round_trip_s=1.2, duration_s=3 * DAY_S, steps=4, coarse=True)
     with simulate(plan := dataclasses.replace(far, turns="whole", passes=1).plan(), 0, parts=16) as fleet:
@@ -82,10 +92,7 @@ def test_the_time_of_roll_calls_counts_towards_the_end():
     assert took_s < 1.1 * allowed_s
 
 
-STARVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same members miss every short grace")
-
-
-@pytest.mark.parametrize("room", [10, pytest.param(1, marks=STARVED)])
+@pytest.mark.parametrize("room", [10, 1])
 def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_steps(monkeypatch, room):
     async def step(desk, part, state, gradients, steering, original=StandInDesk.step):
         steps.update(list(gradients))

@@ -103,6 +103,7 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share)
     lineages = ({site: each.lineages[part] for site, each in carriers.items()} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
+    slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
     return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)
 

@@ -94,12 +94,13 @@ class Calls:
             await asyncio.sleep(self.prompt_s)
         return found
 
-    async def most(self, tasks: Mapping[asyncio.Task[Any], float], share: float) -> None:
+    async def most(self, tasks: Mapping[asyncio.Task[Any], float], share: float, *, may_hurry: bool = True) -> None:
         """Like `until_done`, but it then waits a little for the others."""
         began = now()
         if pending := await until_done(tasks, share):
             took_s = now() - max(began, self.back_at)
-            await asyncio.wait(pending, timeout=max(self.grace_s, self._leisure * GRACE_SHARE * took_s))
+            leisure = self._leisure if may_hurry else 1.0
+            await asyncio.wait(pending, timeout=leisure * max(self.prompt_s, GRACE_SHARE * took_s))
 
     async def _ask(self, peer: int, request: Fetch | Offer | Copy, size_bytes: int) -> Payloads | None:
         began, failures = now(), 0

@@ -255,6 +255,7 @@ class Visit:
         await self._until_updated()
         tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, size_bytes)) for s in roster.senders}
         weights = {task: site not in roster.slow for site, task in tasks.items()}
+        may_hurry = (self.number - 1) // len(self._context.plan.cells) % 2 == 1  # or the same members would always miss
         self._gathering += tasks.values()
 
         def so_far() -> dict[int, Payloads]:
@@ -273,7 +274,7 @@ class Visit:
                 tell()
 
         try:
-            await asyncio.gather(tell_early(), self._calls.most(weights, MOST_GRADIENTS))
+            await asyncio.gather(tell_early(), self._calls.most(weights, MOST_GRADIENTS, may_hurry=may_hurry))
             tell()
             sent = so_far()
         finally:
