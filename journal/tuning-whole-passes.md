@@ -40,6 +40,15 @@ The mean site spent 3.48 on passes. The dead explain half of what is left, and t
 | A decay of up to 10 for 6. **8 ships,** since full `narrow_gearbox` lost 0.9 | | | +0.6 | |
 | The plain loss | | | +0.65 | |
 
+All of them together, in the learning simulator on seed 701, which was run once after the defaults were fixed:
+
+| | `gearbox` | `narrow_gearbox` | `pumps`, balanced | `loads` | `wakes` |
+| --- | --- | --- | --- | --- | --- |
+| Before | 97.0 | 97.6 | 96.7 | 96.0 | 96.5 |
+| 2e0aa99 | 98.6 | 98.4 | 97.9 | 97.0 | 97.1 |
+
+`wakes` wants more passes and a higher rate, and `loads` wants neither. A rate of 0.1 gained full `wakes` 0.3 and cost `loads` 0.4. Cells of 20 gained small `wakes` 0.4.
+
 **Uneven sites.** The best rates fell as the sites grew uneven, as they do with a smaller batch. So the rate goes by the root of the share of members that count in effect, down to 0.6.
 That rule rests on these four workloads. Shares return to the rows by the end, so the passes still aim at the pooled loss. Keeping the root to the end scored 0.6 less on `pumps`.
 
