@@ -209,6 +209,36 @@ With the fixes, `calm-cell`, `seal-full-disks`, `seal-proposers`, `seal-trainers
 
 One check changed: `GREETING_BYTES` is 40 for 39. As before, that is exactly one greeting, and any further frame takes at least 7 bytes. `tests/audit/test_greeting.py` now holds the two equal.
 
+## Overlapping visits
+
+An auditor who wrote none of it checked the baton that goes on before the step, the short graces, the dealing and the result's tree.
+
+| Promise of whole passes | Checked by | Found |
+| --- | --- | --- |
+| One model, within every budget | The audit, and the simulator | Nothing |
+| No part is stepped twice in a visit | The simulator's annals | Nothing |
+| An idle cell is skipped | A story with two cells, one without trainers | The baton was back before the step, and the new roster cancelled it: 1 pass of 12, against 15 at `6bc444d`. The caller now waits for its cell's steps |
+| An owner that leaves costs a step | Stories | A restart in the first visit cost its part 7 of 10 steps, and a hung step 5 of 12. Now 1, and at most 2 |
+| `passes` and `shaped_by` are true | A story, and seed 30038 | Under `finish`, both counted steps that were only promised. Both now come from the states |
+| A sound member's gradient counts | Processors three times slower, short of time | They were in about a tenth of their cell's steps, and two fifths with the early baton. `78d12e9e` gives a full grace in every other lap |
+| Members run out of bytes together | Three of eight links at a quarter of their speed | The other five ran out after 12 of 14 passes, with or without time to spare, and `cut_short` said so. A sound fleet did not run out |
+| Each part has one owner | 3,000 random dealings | Nothing. The largest lot was within 1.9 times an even share or the largest part |
+| One site's fault delays no seal | Seed 35067 | A site with a full disk said for ever that the result's chunks were coming. The seal gave up after 37 minutes and kept the average, at `6bc444d` too. It seals in time if such a site promises nothing |
+
+The stories are in `tests/simulator/test_promised_steps.py`. About 60% of the seeds had their faults aimed at an owner's promise, by a moment that `simulator/visit_faults.py` lacks,
+so the two seeds above do not replay from the command line. Rival callers met only random faults.
+
+| Code | Seeds | Real nodes |
+| --- | --- | --- |
+| Before these fixes | None | The five faulty scenarios of visits passed, with seed 30001 |
+| With all but that of `shaped_by` | 1 of 70 broke | |
+| `5ac716cc` | None of 201 | `visit-kills`, `finish-in-visit` and `visit-power-cut` passed, with seed 30002. The other two had no time |
+| `78d12e9e` | 1 of 68, the full disk | Not run |
+
+The early baton has a cost. In one calm run on slow links, short of time and before `78d12e9e`, steps had 11% fewer gradients, and the run was 2% shorter.
+
+The slow-link test in `test_whole_storms.py` now runs short of time, with the same assertion. It fails without the rule, and its twin fails if the rule always applies.
+
 ## Findings
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
