@@ -82,6 +82,17 @@ def test_a_full_disk_at_the_site_that_makes_the_result_stops_nobody(monkeypatch)
         assert has_all_steps(fleet)
 
 
+@pytest.mark.parametrize("site", [13, 14])
+def test_nor_does_a_full_disk_at_a_site_that_should_pass_the_result_on(site):
+    setting = {"turns": "whole", "passes": 6, "steps": 8, "duration_s": 3 * HOUR_S, "round_trip_s": 0.05}
+    with story(17, cell_size=4, **setting) as (fleet, trouble):
+        site_at(fleet, "visit_stepped", number=1)
+        heal = trouble.fill_disk(site)
+        assert fleet.run_until(lambda: fleet.finals, fleet.plan.duration_s - fleet.now_s)
+        heal()
+        assert has_all_steps(fleet)
+
+
 def test_nor_does_an_owner_that_answers_but_has_no_quorum_to_release_its_bytes():
     with visiting() as (fleet, trouble):
         site = site_at(fleet, "visit_followed")

@@ -139,7 +139,8 @@ class Chunks:
             return self._store.held.get(series, set()).issuperset(wanted)
 
         def is_coming() -> bool:
-            return series in self._downloads and all(map(self._downloads[series].is_coming, wanted[:1]))
+            download = None if self._store.failure else self._downloads.get(series)  # a full disk takes nothing in
+            return download is not None and all(map(download.is_coming, wanted[:1]))
 
         if not has_all() and series not in self._indexes:  # the asker may have heard of the list a moment before us
             hold_s = min(request.hold_s, context.patience_s / 4)
