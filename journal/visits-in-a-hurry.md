@@ -28,6 +28,20 @@ The same members missed every short grace, such as those with a processor three 
 Two things were tried and left out. Asking three random members for a lost owner's change, before its stand-ins, gained nothing (14.4 steps for 14.7).
 Blocks of 256 took the small model's visit from 4.4 to 3.3 s, but they learn a little less, and the planner already picks them when calm time is short.
 
+## On real nodes
+
+That left the same question as before, for the same five machines: what does the storm cost now? A calm twin ran on five more. Both had the early baton before its five fixes, and the step before 2e0aa99a.
+
+| `gearbox`, 600 sites | A visit | Members | Passes | Own held-out rows | The run, of a planned 50 min |
+| --- | --- | --- | --- | --- | --- |
+| Calm | 1.1 s | 32.6 | 784 | 97.2 | 26 min |
+| The storm, before | 11 s | 25 | 351 | 91.3 | 82 min |
+| The storm, now | 3.7 s | 23 | 608 | 95.0 | 53.5 min |
+
+So it costs 2.2 points, where the aim is 1.5. Its steps had 55% of the calm run's gradients, and we do not know whether more members or more passes would gain more.
+The passes kept to their time. The run is late by its average (126 s) and its seal (71 s, with four proposers on one machine), for which the plan has a few seconds.
+One machine was lost near the end. The 453 sites that finished on the others hold the same bytes, and the busiest sent 21.6 of 22.6 MB. `fetch --wait` had the model, but had not ended a minute later.
+
 ## Slow links
 
 The link's own gauge needs three strained connections for a whole patience. A small model's visit never gives it that, and it forgets within a lap. So members time their downloads, without the time that the peer held the request.
