@@ -45,3 +45,9 @@ These ran aaeb204 with default settings. One machine was lost for good after the
 | `pumps`, balanced | 96.5 | 96.7 | 99.1 | 766 |
 
 All 497 survivors of each held the same bytes, and none sent over 4.74 models. Without the lost machine's records, `verify` could not recompute the averages.
+
+### After tuning
+
+[The tuned step](tuning-whole-passes.md) had only been simulated, so five machines that had just run [a storm's calm twin](visits-in-a-hurry.md#on-real-nodes) asked the first question once more, at 61b91c37.
+`wakes` scored 97.56 on the task's held-out rows, against 97.14 in the simulator and 99.34 centralized. In the simulator only 64 sites had trained, for 64 steps, which may be the difference.
+All 570 survivors reported one model to `fetch`, and the busiest sent 20.2 of 21.5 MB.
