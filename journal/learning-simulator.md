@@ -58,3 +58,10 @@ What is left:
 - A step takes 32 ms when 32 cores each go round 19 models, which is several times its time alone. We suspect the memory's bandwidth, and did not measure it.
 - A cell of 33 takes two rounds on 32 workers. Every worker decodes each change, and a 1M model has blocks for only a third of them.
 - Gossip's transform takes 130 ms at a length of 64 x 8,191, and 5 ms at 64 x 8,000. That is a quarter of a short training. Other lengths would change what is sent.
+
+## One run at 10M parameters
+
+`large_gearbox` has 9.7M parameters and nine times the rows of `gearbox`. At 600 sites, seed 701 and 5 models, its last pass scored **87.6**, where `gearbox` scored 97.0 with the same settings, those before 2e0aa99a.
+Only 32 sites trained before the passes. It has no baseline yet, so its gap is unknown, but at most 12.4. It took nearly two hours on four busy cores.
+
+It was still rising steeply: 69.5 at half of the passes, and 85.2 at nine tenths. A visit took 1,024 rows, as for the small model, so it saw each row a ninth as often. More rows are the first thing to try.
