@@ -2,7 +2,7 @@
 
 import time
 
-from audit.scenarios.calm import TURNS
+from audit.scenarios.calm import TURNS, VISITS
 from audit.scenarios.sealing import creep, hold_at_seal, release
 
 FAULTS = ("kill", "empty", "old", "pause", "cut", "split")
@@ -43,6 +43,11 @@ def random_turn_faults(stage):
     storm(stage, lambda fleet: fleet.first_event("averaged"), TURNS)
 
 
+def random_visit_faults(stage):
+    """The same from the first visit on, in a fleet that makes whole passes."""
+    storm(stage, lambda fleet: fleet.first_event("visit"), VISITS)
+
+
 def random_seal_faults(stage):
     """The same from the end of aligning, in slow motion, so that they fall in the seal."""
     storm(stage, hold_at_seal, TURNS, lambda fleet, sweeps: creep(stage, fleet, round(sweeps)))
@@ -70,4 +75,4 @@ def storm(stage, wait, settings=None, go_on=lambda _, for_s: time.sleep(for_s)):
         fleet.until_event(site, "caught_up")
 
 
-SCENARIOS = [random_seal_faults, random_turn_faults, random_faults]
+SCENARIOS = [random_seal_faults, random_visit_faults, random_turn_faults, random_faults]

@@ -70,6 +70,28 @@ def visit_result_away(stage):
     claim_whole(fleet, fleet.sites, over["passes"] - 6)
 
 
+def visit_full_disks(stage):
+    """Two disks are full from an early visit on, and an owner is rolled back. The others seal the passes meanwhile."""
+    fleet = stage.fleet(**VISITS)
+    *struck, spared = sorted(fleet.cells, key=lambda cell: min(map(fleet.sites.index, cell)))
+    full = [min(cell, key=fleet.sites.index) for cell in struck]  # light, so that the seal can do without their scores
+    for site in full:
+        site.mount_small_disk()
+    fleet.start()
+    fleet.at(0.3)
+    backup = fleet.back_up(old := stage.random.choice(spared))
+    _, number = site_at(fleet, "visit_stepped", 4)
+    fillers = [site.fill_disk() for site in full]
+    fleet.until_event(old, "visit_stepped")
+    old.restart_without_disk(backup)
+    claim_goes_on(fleet, fleet.others(full), number)
+    for filler in fillers:
+        filler.unlink()
+    fleet.until_finished(full)
+    for site in full:
+        site.back_up()  # the mount ends with the scenario
+
+
 def finish_in_visit(stage):
     """`finish` closes the whole passes, and an owner is wiped. The fleet seals those that it has, and says why."""
     fleet, _ = started(stage, VISITS)
@@ -85,4 +107,4 @@ def finish_in_visit(stage):
     fleet.claim("the manifest names the order", "finish" in reason, reason)
 
 
-SCENARIOS = [visit_power_cut, visit_split, visit_result_away, visit_kills, finish_in_visit]
+SCENARIOS = [visit_power_cut, visit_split, visit_result_away, visit_kills, visit_full_disks, finish_in_visit]
