@@ -156,6 +156,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [learning-simulator](learning-simulator.md) | There is one simulator of learning, and it runs the shipped recipe | Current |
 | [workloads](workloads.md) | Workloads are designed to need all of their weights | Current |
 | [audit](audit.md) | An audit judges real processes from outside | Current |
+| [audit-of-whole-passes](audit-of-whole-passes.md) | The promises, checked after the last fixes of whole passes | Current |
 
 ## Reviews and measurements
 
