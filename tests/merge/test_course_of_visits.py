@@ -6,17 +6,22 @@ from skerry.formats.visits import VisitPlan
 from skerry.merge.visits import course as rules
 
 CELLS, LAPS, VISIT_BYTES = 6, 30, 1000
+ENDING_S, MERGE_S = 50, 4100
 PLAN = VisitPlan(LAPS, 600, 250, 4000, VISIT_BYTES, 0, visit_s=10, gradient_s=1, duration_s=4000, rows=256)
 
 
-def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False, plan=PLAN):
-    """Returns the last course, the bytes that each cell's members have left, and each visit's share."""
+def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False, plan=PLAN, unseen_s=lambda _: 0, merge_s=1e9):
+    """Returns the last course, the bytes that each cell's members have left, and each visit's share.
+
+    `unseen_s` is the time since the cutoff that no visit has counted, by the clock of a visit's caller.
+    """
     course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
     for number in range(10_000):
         if is_dark(cell := number % CELLS, number // CELLS):
             course = rules.skipped(course, cell)
             continue
         course = rules.counted(course, cell, [left[cell]] * 5, [cost] * 5 * (number >= CELLS))
+        course = rules.timed(plan, course, course.elapsed_s + unseen_s(number), merge_s, ENDING_S)
         if rules.is_over(plan, course):
             return course, left, shares
         if course.affords[cell] >= 1:
@@ -48,6 +53,23 @@ def test_a_cell_that_was_dark_makes_its_visits_later():
 def test_slow_visits_are_made_fewer_but_no_fewer_than_half(took_s, passes):
     course = run(took_s=lambda _: took_s)[0]
     assert (course.passes, course.progress, rules.cut_short(PLAN, course)) == (passes, 1, rules.LATE)
+
+
+@pytest.mark.parametrize("unseen_s", [lambda _: 200, lambda number: 200 + 2 * number])
+def test_slow_visits_leave_time_for_an_ending_that_is_as_slow(unseen_s):
+    course, _, shares = run(took_s=lambda _: 30, unseen_s=unseen_s, merge_s=MERGE_S)
+    left_s = MERGE_S - course.elapsed_s - unseen_s(course.tries)
+    assert left_s == pytest.approx(3 * ENDING_S + 200, abs=30)
+    assert course.progress > 0.99 and max(shares) < 0.02
+
+
+@pytest.mark.parametrize("error_s", [-1e6, 1e6])
+@pytest.mark.parametrize("first", [0, 60, 115])
+def test_no_clock_or_pause_costs_a_slow_fleet_over_a_fifth_of_its_passes_or_a_calm_one_any(error_s, first):
+    wrong = {"unseen_s": lambda number: error_s * (number >= first), "merge_s": MERGE_S}
+    course = run(took_s=lambda _: 30, **wrong)[0]
+    assert 106 <= course.passes <= 133 and course.progress > 0.9
+    assert run(**wrong)[0].passes == run()[0].passes
 
 
 def test_an_order_ends_the_visits_and_is_named():

@@ -92,6 +92,20 @@ def test_the_time_of_roll_calls_counts_towards_the_end():
     assert took_s < 1.1 * allowed_s
 
 
+TOO_SLOW = pytest.mark.xfail(strict=True, reason="the passes give up only a fifth of their time")
+
+
+@pytest.mark.parametrize("speed", [0.45, pytest.param(0.4, marks=TOO_SLOW)])
+def test_a_fleet_whose_links_are_all_slower_than_planned_ends_by_its_deadline(speed):
+    plan = Setting(SITES, 8, duration_s=1800, turns="whole", passes=None, steps=4, coarse=True).plan()
+    with simulate(plan, 0, parts=8) as fleet:
+        for site in range(SITES):
+            Trouble(fleet).slow_down(site, speed)
+        assert fleet.run_until(lambda: all(machine.final for machine in fleet.machines), DAY_S)
+        assert fleet.now_s < plan.duration_s
+        assert fleet.finals[0].manifest.corrections[0].passes > planned_passes(plan) / 2
+
+
 @pytest.mark.parametrize("room", [10, 1])
 def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_steps(monkeypatch, room):
     async def step(desk, part, state, gradients, steering, original=StandInDesk.step):

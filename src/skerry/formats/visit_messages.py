@@ -32,6 +32,8 @@ class Course(Message, frozen=True):
     shaped_by: bytes = b""  # as in `Candidate`
     finished_by: bytes = b""
     is_finishing: bool = False  # so the members of this visit join those
+    average_s: float = 0.0  # from the cutoff to the first visit
+    yielded_s: float = 0.0  # of their time, that the visits give up so that the run ends by its deadline
 
 
 class Baton(Message, frozen=True):

@@ -54,7 +54,7 @@ class Merge:
         self.commit = Commit(context, voter, member, clock, store, control_db, self._codec, learner, offload)
         self.chunks = chunks = Chunks(context, store, offload)
         schedule = context.plan.align
-        self.align = Align(context, schedule, store, chunks, learner, offload, member) if schedule else None
+        self.align = Align(context, schedule, store, chunks, learner, offload, member, clock) if schedule else None
         self._assessor = Assessor(context, clock, store, chunks, learner, lambda: self._disk_failure or store.failure)
         self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set)
         self.average: Manifest | None = None  # once it is on disk

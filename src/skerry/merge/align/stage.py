@@ -13,6 +13,7 @@ from statistics import median_low
 from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.formats.align import ORDERED, SHORT_OF_BYTES, AlignStatus, Outcome, Turn
@@ -68,6 +69,7 @@ class Align:
         trainer: Learner,
         offload: Offload,
         member: Member,
+        clock: RunClock,
     ) -> None:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
         self._plan, self._cells = schedule.sums, len(context.topology.cells)
@@ -81,7 +83,7 @@ class Align:
         self._watch = Watch(context, self.batons, self._part, awake_s, lambda: self._blockers() is not None)
         self.visits: Visits | None = None
         if schedule.visits:
-            around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look)
+            around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look, clock)
             self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None

@@ -10,8 +10,9 @@ from statistics import median
 
 from msgspec.structs import replace
 
+from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
-from skerry.formats.visit_messages import Baton, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
+from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
 from skerry.merge.visits.dealing import best_view, deal, means, owning_bytes, unusable_bytes
@@ -25,7 +26,9 @@ SLOW_RATE = 0.6  # of the usual one
 GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient, against that
 
 
-async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Callable[[], bool]) -> Payloads | None:
+async def call(
+    setting: Setting, tasks: Background, baton: Baton, is_ordered: Callable[[], bool], clock: RunClock
+) -> Payloads | None:
     """None if the cell has no majority, as far as this site can tell, or if all of its trainers are yet to come."""
     baton = await _after_own_steps(setting, tasks, baton)
     context, calls, began = setting.context, setting.calls, now()
@@ -51,12 +54,19 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
         if len(present) >= quorum and is_ready:
             break
         await waits.sleep()
-    course = rules.delayed(baton.course, now() - began)
+    course = _timed(setting, rules.delayed(baton.course, now() - began), clock)
     baton = replace(baton, course=rules.ordered(course) if is_ordered() else course)
     roster = await _roster(setting, baton, present)
     telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
     await calls.most(dict.fromkeys(telling, 1), 0.5)
     return ()
+
+
+def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
+    plan = setting.context.plan
+    assert plan.align
+    since_s, ending_s = clock.elapsed_s() - clock.cutoff_s, plan.align.duration_s - setting.plan.duration_s
+    return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, ending_s)
 
 
 async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) -> Baton:

@@ -22,6 +22,8 @@ WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
+MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
+SEAL_AVERAGES = 1.0  # what delays the average delays the seal, which has taken half as long or a little more
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
 
@@ -46,6 +48,18 @@ def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
 
 def ordered(course: Course) -> Course:
     return course if course.closings else replace(course, is_ordered=course.progress < 1)
+
+
+def timed(plan: VisitPlan, course: Course, since_s: float, merge_s: float, ending_s: float) -> Course:
+    """Leaves time for the result and the seal, for which the plan has `ending_s`.
+
+    `since_s` is the time since the cutoff by one cell's clock, and `merge_s` that from the cutoff to the deadline.
+    """
+    average_s = course.average_s if course.tries else max(0.0, since_s)
+    ending_s = ending_s * max(1.0, course.visit_s / plan.visit_s) + SEAL_AVERAGES * average_s
+    over_s = since_s + plan.duration_s - course.elapsed_s + ending_s - merge_s
+    yielded_s = _towards(course, course.yielded_s, min(max(0.0, over_s), MOST_YIELDED * plan.duration_s))
+    return replace(course, average_s=average_s, yielded_s=yielded_s)
 
 
 def is_over(plan: VisitPlan, course: Course) -> bool:
@@ -105,7 +119,8 @@ def cut_short(plan: VisitPlan, course: Course) -> str | None:
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     planned = plan.laps * len(course.affords)
-    in_time = max((plan.duration_s - course.elapsed_s) / course.visit_s, LEAST_SHARE * planned - course.tries)
+    left_s = plan.duration_s - course.yielded_s - course.elapsed_s
+    in_time = max(left_s / course.visit_s, LEAST_SHARE * planned - course.tries)
     return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 
 

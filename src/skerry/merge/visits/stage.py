@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.formats.align import AlignStatus, Candidate
 from skerry.formats.status import Waiting
@@ -64,6 +65,7 @@ class Surroundings(NamedTuple):
     is_ordered: Callable[[], bool]  # to close
     is_trainer_coming: Callable[[], bool]
     trade_end: Callable[[int], Awaitable[object]]  # with a peer, if the visits are over for either
+    clock: RunClock
 
 
 class Visits:
@@ -195,10 +197,12 @@ class Visits:
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
+        around = self._around
+
         async def call() -> Payloads | None:
             if not await until(lambda: self._setting.sizes, self._changed, timeout_s=self._context.patience_s):
                 return None
-            return await caller.call(self._setting, self._tasks, offer.baton, self._around.is_ordered)
+            return await caller.call(self._setting, self._tasks, offer.baton, around.is_ordered, around.clock)
 
         number, calling = self._calling or (0, None)
         if calling is None or calling.done() or number < offer.baton.number:
