@@ -42,12 +42,12 @@ FORKS = multiprocessing.get_context("forkserver")
 FORKS.set_forkserver_preload(["skerry.trainer.jobs", "torch._dynamo"])
 
 
-def running_fleet(folder, count, *, training_s, steps, cell_size=32, grace="60s", turns="auto"):
+def running_fleet(folder, count, *, training_s, steps, cell_size=32, grace="60s", turns="auto", gossip="2 MB"):
     """Gossiping sites whose run starts in a moment."""
     warm_up = FORKS.Process()
     warm_up.start()
     warm_up.join()
-    return _write_fleet(folder, count, steps, {"budget": "2 MB"}, training_s, -2, cell_size, grace, turns)
+    return _write_fleet(folder, count, steps, {"budget": gossip}, training_s, -2, cell_size, grace, turns)
 
 
 def still_fleet(folder, *, steps_due):

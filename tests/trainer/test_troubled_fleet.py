@@ -1,5 +1,9 @@
-"""One whole run of real sites, most of which have something wrong with them."""
+"""One whole run of real sites, most of which have something wrong with them.
 
+Its plan has time to spare. Training ends by an order, once all that is to go wrong has.
+"""
+
+import asyncio
 import json
 import shutil
 from types import SimpleNamespace
@@ -8,11 +12,13 @@ import numpy as np
 import pytest
 import torch
 
+from skerry.fleet.bundle import Bundle
+from skerry.ops.finish import order_finish
 from skerry.tensors.files import read_state
 from tests.trainer import own_loop, task
-from tests.trainer.sites import running_fleet, wait_until
+from tests.trainer.sites import daemon_alone, running_fleet, still_fleet, wait_until
 
-STEPS = 400
+STEPS, PLANNED_STEPS = 400, 2000
 MISCHIEFS = {"raises": "raise", "hangs": "hang", "nan": "nan", "explodes": "explode"}
 ROLES = ["healthy", "second", "own_loop", *MISCHIEFS, "wiped", "absent"]
 
@@ -21,7 +27,9 @@ pytestmark = pytest.mark.xdist_group("troubled fleet")
 
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
-    sites = dict(zip(ROLES, running_fleet(tmp_path_factory.mktemp("run"), 9, training_s=40, steps=STEPS), strict=True))
+    folder = tmp_path_factory.mktemp("run")
+    planned = running_fleet(folder, 9, training_s=200, steps=PLANNED_STEPS, gossip="10 MB")
+    sites = dict(zip(ROLES, planned, strict=True))
     wiped, absent = sites["wiped"], sites["absent"]
     try:
         for role, site in sites.items():
@@ -32,7 +40,14 @@ def fleet(tmp_path_factory):
         wait_until(lambda: any(event["exchanges"] > 25 for event in sites["healthy"].events("progress")), "gossip")
         wiped.kill()
         shutil.rmtree(wiped.bundle.state_dir)
+        earlier = len(wiped.events("checkpoint"))
         wiped.fork()
+        wait_until(lambda: any(each["steps"] for each in wiped.events("checkpoint")[earlier:]), "steps after the wipe")
+        sites["raises"].wait_for("resumed")
+        sites["nan"].wait_for("rolled_back")
+        wait_until(lambda: is_caught(sites["explodes"]), "the explosion to be caught")
+        wait_until(lambda: sites["healthy"].status.trainer.steps >= STEPS, "the steps")
+        asyncio.run(order_finish(Bundle.open(folder / "observer")))
         sites["healthy"].wait_for("trained")
         absent.fork()
         for site in sites.values():
@@ -42,6 +57,16 @@ def fleet(tmp_path_factory):
     finally:
         for site in sites.values():
             site.clean_up()
+
+
+def is_caught(site):
+    """A site that its peers already hold takes back each step's swelling, and so has nothing to roll back."""
+    trainer = site.status.trainer
+    return "rolled back" in (trainer.problem or "") or "made its weights swell" in (trainer.suspicion or "")
+
+
+def is_sound(site):
+    return all(np.abs(values).max() < 100 for values in site.last_checkpoint().weights.values())
 
 
 def steps_of(site, fleet):
@@ -60,7 +85,7 @@ def test_a_healthy_site_reports_its_progress(fleet):
     progress = fleet.healthy.events("progress")
     assert progress[-1]["loss"] < next(event["loss"] for event in progress if event["loss"])
     assert [point.steps for point in fleet.healthy.status.history] == [event["steps"] for event in progress]
-    assert steps_of(fleet.healthy, fleet) == fleet.healthy.wait_for("trained")["steps"] <= STEPS
+    assert steps_of(fleet.healthy, fleet) == fleet.healthy.wait_for("trained")["steps"] <= PLANNED_STEPS
 
 
 def test_an_own_loop_gets_the_final_model(fleet):
@@ -83,13 +108,28 @@ def test_a_site_whose_code_hangs_still_keeps_and_contributes(fleet):
     assert fleet.hangs.name in [event["keeper"] for site in fleet.all for event in site.events("acknowledged_by")]
 
 
-@pytest.mark.parametrize("role", ["nan", "explodes"])
-def test_unsound_weights_are_rolled_back(fleet, role):
-    site = getattr(fleet, role)
-    assert site.events("rolled_back")
-    assert "rolled back" in site.status.trainer.problem
-    assert all(np.abs(values).max() < 100 for values in site.last_checkpoint().weights.values())
+def test_unsound_weights_are_rolled_back(fleet):
+    assert "rolled back" in fleet.nan.status.trainer.problem and is_sound(fleet.nan)
     assert not fleet.healthy.events("rolled_back")
+
+
+def test_exploding_weights_are_taken_back_and_the_site_says_so(fleet):
+    assert is_caught(fleet.explodes) and is_sound(fleet.explodes)
+    assert not is_caught(fleet.healthy)
+
+
+def test_exploding_weights_that_no_peer_holds_are_rolled_back(tmp_path):
+    explodes, *others = sites = still_fleet(tmp_path, steps_due=2 * task.MISCHIEF_AT)
+    try:
+        explodes.fork(mischief="explode")
+        for site in others:
+            site.fork(daemon_alone)
+        explodes.wait_for("rolled_back")
+        wait_until(lambda: "rolled back" in (explodes.status.trainer.problem or ""), "its status to say so")
+        assert explodes.terminate() == 0 and is_sound(explodes)
+    finally:
+        for site in sites:
+            site.clean_up()
 
 
 def test_a_wiped_site_catches_up_before_it_trains(fleet):
