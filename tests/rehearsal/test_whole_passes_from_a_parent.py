@@ -13,16 +13,17 @@ from tests.rehearsal.test_whole_passes import FLEET
 
 @pytest.mark.parametrize("trainer", ["task", "loop"])
 def test_the_final_model_knows_both(tmp_path, trainer):
+    """Sites take too few steps to learn the new fault. An average that knew it might rightly ship as it is."""
     (path := tmp_path / "task.py").write_text(TASK.replace("(0, 0.05, 0.05))", "(0, 0.1, 0.1), 280)"))
     (tmp_path / "loop.py").write_text(LOOP)
     write_parent(task := runpy.run_path(str(path)), parent := tmp_path / "parent.safetensors")
     command = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(path)]) + " {index} loop"
     fleet = FLEET | {
         "run": {"task": str(path), "budget": "50 models"},
-        "training": {"steps": 64, "init_from": str(parent)},
+        "training": {"steps": 4, "init_from": str(parent)},
     }
     run = Rehearsal(tmp_path, [], ["--loop", command] * (trainer == "loop"), sites=8, duration="60s", **fleet)
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
     average, final = (recalls(task, run.out / f"sites/site-0/{name}.safetensors") for name in ("average", "final"))
-    assert not final.equal(average) and final[3] > 90
+    assert average[3] < 50 and final[3] > 90
     assert final[1] > recalls(task, parent)[1] - 5 > 90 and final[0] > 98 and final[2] > 95
