@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack
 import pytest
 import torch
 
+from skerry.formats.whole import WholeSettings
 from tests.trainer.desks import Course, Office, until, write_sites
 
 TASK = """
@@ -20,12 +21,12 @@ def site_data(site):
 """
 
 
-def after_passes(tmp_path, flipped):
+def after_passes(tmp_path, flipped, **plan):
     """The model's slopes, and what each site says of itself."""
 
     async def visits():
         async with AsyncExitStack() as stack:
-            offices = [await stack.enter_async_context(Office(each)) for each in write_sites(tmp_path, task)]
+            offices = [await stack.enter_async_context(Office(each)) for each in write_sites(tmp_path, task, **plan)]
             course = Course(len(offices[0].sizes), 150)
             for _ in range(150):
                 await course.visit(*offices)
@@ -51,6 +52,6 @@ def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path, sound_slop
     assert "was left out of" in found[2] and "sign" in found.pop(2) and not any(found)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the four slopes ends at 0.33")
-def test_whole_passes_learn_every_slope_of_a_linear_model(sound_slopes):
-    assert sound_slopes.min() > 0.9 * 0.5
+def test_whole_passes_learn_every_slope_of_a_linear_model(tmp_path):
+    """At the rate that plans have. That of the other tests, which suits a few visits, overshoots and retreats."""
+    assert after_passes(tmp_path, None, settings=WholeSettings())[0].min() > 0.9 * 0.5
