@@ -57,3 +57,18 @@ The last row also shows that no such scale lets a far code train as the final mo
 and a task's `loss` with that mask settles it too (`test_a_tasks_loss_that_masks_as_an_own_loop_does_settles_it`).
 
 **A first layer with a `forward` of its own** is not standardised, so nothing shows what it meets, and its code is pulled in and not refused (`test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own`). No fix has been tried.
+
+**Letting a late majority move the scales** was tried and dropped. Sites with -9999 in 40% of their rows outvoted fewer sites that had already met.
+That passes `test_most_of_a_fleet_is_not_refused_for_a_code_that_two_early_sites_lack`, but nearby it turns a named exclusion into a ruined model.
+The figures are the share of the variance of sound rows that the early sites leave unexplained, on one seed.
+
+| Early and late sites | First meeting, of 100 rounds | The late are excluded | They move the scales |
+| --- | --- | --- | --- |
+| 2 and 4 | 55 | 0.00 | 0.02 to 0.03 |
+| 2 and 4 | 75 | 0.00 | 0.88 to 0.99 |
+| 2 and 3 | 55 | 0.00 | 0.29 to 0.91 |
+| 3 and 4 | 55 | 0.00 | 0.38 to 0.43 |
+| 3 and 4 | 75 | 1.9 to 14 | 1.0 to 1.7 |
+| 2 and 4 | 88 | 1.5 to 14 | 0.44 to 0.50 |
+
+The last two rows show that exclusion does not always protect the early sites either. The cause is not known.
