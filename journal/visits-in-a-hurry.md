@@ -42,6 +42,31 @@ So it costs 2.2 points, where the aim is 1.5. Its steps had 55% of the calm run'
 The passes kept to their time. The run is late by its average (126 s) and its seal (71 s, with four proposers on one machine), for which the plan has a few seconds.
 One machine was lost near the end. The 453 sites that finished on the others hold the same bytes, and the busiest sent 21.6 of 22.6 MB. `fetch --wait` had the model, but had not ended a minute later.
 
+## Leaving time for the seal
+
+Since 67654507 each caller reads the run's clock. The passes leave the planned ending, times how much slower visits are than planned, and as long again as the average took.
+That last term is a guess from three real runs, whose seals took 0.5 to 1.1 times their averages. Without a clock, the passes would not see the time that no visit counted.
+They give up at most a fifth of their time, and one caller moves that by at most a quarter of the way. A calm fleet fills at most 78% of it, so no clock costs it a pass.
+
+| 24 simulated sites, a deadline of 1,800 s, and 39 passes planned | Before | After |
+| --- | --- | --- |
+| All links have 45% of their rate | 1,870 s, 30 passes | 1,742 s, 23 passes |
+| 40% | 1,937 s, 25 passes | 1,806 s, 19 passes: still late |
+
+We tried 40% first, and added 45% once that had shown the bound. The rule's cost in score has not been measured.
+
+## Where steps are lost
+
+In two simulated runs of the large model, with time to spare and spells of a minute, 3% of the parts had no step in a visit. Another 18 and 25% got no further than their newest state, mostly by one step's worth.
+So owners nearly always step, and the loss is between one owner and the next. Waiting a third of a visit for a holder that has left did not pay, and was left out:
+
+| 20 visits, on two seeds | A visit | Steps kept |
+| --- | --- | --- |
+| As it ships | 174 and 181 s | 70 and 77% |
+| Waiting for the holder | 178 and 212 s | 71 and 78% |
+
+A second holder of each state has not been tried. It would cost about 15% more bytes.
+
 ## Slow links
 
 The link's own gauge needs three strained connections for a whole patience. A small model's visit never gives it that, and it forgets within a lap. So members time their downloads, without the time that the peer held the request.
