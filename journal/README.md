@@ -14,7 +14,6 @@ Each file records one design decision or one bug: the problem, every option that
 | [taking-turns](taking-turns.md) | One cell at a time fine-tunes the average and hands it on, with no leader | Current; its waits under steady churn are superseded by [churn](churn.md) |
 | [seal](seal.md) | One Paxos decision among all sites ships one correction, or none | Current; its rules for judging and waiting are superseded by [one-verdict](one-verdict.md) |
 | [one-verdict](one-verdict.md) | One pure function says whether a correction gains, and a scorecard lists what it could not judge | Current |
-| [huge-spikes](huge-spikes.md) | A batch with a far value is clipped against the unclipped ones, and a site with a dead sensor trains | Current |
 | [rows-as-they-are](rows-as-they-are.md) | No guess changes a row. The user says which far targets are real | Current |
 | [simulator](simulator.md) | The shipped protocol runs through seeded faults on virtual time | Current |
 | [short-visits](short-visits.md) | Many visits of one pass, each fetching only what has changed, close most of the gap to centralized training | Current |
@@ -51,6 +50,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [ambiguous-files](ambiguous-files.md) | A reading's key is its group and time, and files that break that are refused | Current |
 | [raw-units](raw-units.md) | First and last layers train in standardised coordinates, where a trial shows that this suits the model | Current; its plain means and spreads are superseded by [rows-as-they-are](rows-as-they-are.md) |
 | [bad-data](bad-data.md) | A panel of sites decides the scales, the outliers and the loss for all | Current; its screen of wild readings is superseded by [rows-as-they-are](rows-as-they-are.md) |
+| [huge-spikes](huge-spikes.md) | A batch with a far value is clipped against the unclipped ones, and a site with a dead sensor trains | Current |
 | [bad-batches](bad-batches.md) | Unusable rows are skipped one by one | Current |
 | [small-sites](small-sites.md) | A site with too few rows to hide one sends nothing computed from them | Current |
 | [types-and-devices](types-and-devices.md) | Batches keep their types, frozen weights stay frozen, and trials stay off the GPU | Current |
@@ -85,10 +85,15 @@ Each file records one design decision or one bug: the problem, every option that
 | [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
 | [memory](memory.md) | The copies of the model that a site holds, and the time of `plan` | Current |
 | [desk](desk.md) | The daemon holds the views and takes the owners' steps of whole passes | Current |
-| [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong | Open |
+| [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong. Hiding them would cost most of the passes, so nothing does | Current |
 | [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current |
 | [steering-whole-passes](steering-whole-passes.md) | Whole passes take many rows, decay only as far as they overfit, and go back to a start that they harm | Current |
 | [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
+| [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Current |
+| [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
+| [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |
+| [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |
+| [passes-from-a-parent](passes-from-a-parent.md) | A run with a parent takes whole passes too, at a lower rate | Current |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
 
@@ -108,12 +113,7 @@ Each file records one design decision or one bug: the problem, every option that
 | File | Decision | State |
 | --- | --- | --- |
 | [planning-visits](planning-visits.md) | How many visits a plan pays for | Current |
-| [passes-from-a-parent](passes-from-a-parent.md) | Whole passes from a parent | Current |
-| [small-models](small-models.md) | Small models in large fleets | Current |
-| [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Current |
-| [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
-| [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |
-| [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |
+| [small-models](small-models.md) | In a large fleet, a small model's turns get most of gossip's bytes | Current |
 | [uneven-fleets](uneven-fleets.md) | A poor or slow site takes a smaller part | Current |
 | [budget-split](budget-split.md) | How the planner shares the budget between gossip and the merge | Current; its preview is superseded by [merge-order](merge-order.md) |
 | [least-budget](least-budget.md) | Which budgets are too small to plan | Current |
