@@ -54,3 +54,21 @@ and a trial of trained weights then scored 63 against 56 by chance. The gradient
 
 Two standard errors would list about 35 of 1,500 unchanged classes. The bar is 5% divided by the number of lines. A simulated fleet of 600 sites and 1,500 classes,
 with one lost class and one worse site, listed those two and nothing else.
+
+## Figures that misled
+
+**Shared lines.** The seal named a column by its number, so among 300 classes line 3 held class 259 too, and among 200 flags line 3 was flag 12. A warning did not reach `status`.
+Dropping such lines would have ended the check against the parent for those classes. The sums now carry the output's width, and a line has the names of what is in it.
+
+**Coarse PR-AUC.** The estimate takes the order within a bin as random. Each row here has 200 trials of 2,000 rows, 16 of them faults. The bounds of the worst and the best order held in all of 3,600 such trials.
+
+| Bins | Spread of log odds | Largest error | Mean width of the bounds | Shown as bounds |
+| --- | --- | --- | --- | --- |
+| 128 | 3 | 2.9 | 2.0 | 0% |
+| 128 | 1 | 5.2 | 4.0 | 6% |
+| 128 | 0.05 | 62.3 | 54.6 | 100% |
+| 32 | 1 | 17.7 | 15.2 | 80% |
+
+**The wait for scores.** `fetch --wait` looks five times in a grace period, but the looks' own time did not count. A look also asks silent sites again for as long as others' answers come in,
+which sites that return from being offline keep true. Among 600 simulated sites, with 5% dead, 15% offline and a grace of 30 s, counting the looks' time alone still left 86 s.
+Those retries now end with the grace period too, and the wait takes under 47 s.

@@ -24,7 +24,7 @@ def test_the_model_comes_once_most_sites_have_it_and_the_scores_afterwards(tmp_p
     bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
     names, looks, downloads = [site.name for site in bundle.plan.sites], [], []
 
-    async def inspect(_, sites):
+    async def inspect(_, sites, retry_until=None):
         """With each look, two more sites have finished. The last one scores at the fourth."""
         looks.append(None)
         done = 2 * len(looks) - 1

@@ -50,7 +50,7 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     verdict = skerry_json("verify", second)
     card = verdict["scorecard"]
     assert {each["name"] for each in card["sites"] if "low" in each} == set(running)
-    assert "away, for too few rows or no answer" in verdict["unjudged"]
+    assert "away, excluded from the average and without a score" in verdict["unjudged"]
     assert card["classes"] and all(each["pr_auc"]["parent"] for each in card["classes"])
     checks = [check for promise in verdict["promises"] for check in promise["checks"]]
     assert {check["name"] for check in checks if check["unseen"] == ["away"]} == {

@@ -2,11 +2,13 @@
 
 import asyncio
 import json
+import re
 import runpy
 import shutil
 import subprocess
 import sys
 
+import msgspec
 import pytest
 import torch
 from msgspec.structs import replace
@@ -18,7 +20,7 @@ from skerry.daemon import site_model
 from skerry.daemon.snapshot import read_snapshot
 from skerry.daemon.workers import Failure
 from skerry.errors import BadInput
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import PLAN_FILE, SETTINGS_FILE, Bundle
 from skerry.formats.site_model import SiteModel
 from skerry.ops.overview import overview_of
 from skerry.ops.status_rows import fleet_rows
@@ -133,6 +135,17 @@ def test_tuning_that_keeps_failing_leaves_the_final_model_until_the_next_start(b
     assert outcome.kept == "final" and "the trainer was killed" in outcome.reason
     torch.testing.assert_close(load_file(bundle.site_model_path), load_file(bundle.final_path), rtol=0, atol=0)
     assert ensured(bundle, monkeypatch, 0) == (SiteModel("final", "it was made again"), 1)
+
+
+def test_last_months_model_beside_a_new_bundle_fails_verify_and_status_names_it(bundle):
+    assert skerry("verify", bundle.site_model_path).returncode == 0
+    plan = replace(bundle.plan, name="next-month")
+    (bundle.path / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
+    (bundle.path / SETTINGS_FILE).write_bytes(msgspec.json.encode(replace(bundle.settings, plan=plan.digest)))
+    verified = skerry("verify", bundle.site_model_path)
+    assert verified.returncode == 1
+    for said in verified.stdout, skerry("status", bundle.path).stdout:
+        assert re.search('another run than "next-month".*site.safetensors', " ".join(said.split()))
 
 
 def test_a_loop_is_refused(run, bundle):

@@ -19,6 +19,8 @@ from skerry.formats.traces import Meeting, OwnScores
 from skerry.merge.learner import Gossiped
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
+from skerry.verify.findings import not_judged
+from skerry.verify.wording import seal_rows
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
 
@@ -196,6 +198,12 @@ def sealed_with_the_owner_down(monkeypatch, weight_of=weight_of):
 def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_with_that_site(monkeypatch):
     unjudged = sealed_with_the_owner_down(monkeypatch).scorecard.unjudged
     assert (unjudged.classes, unjudged.sites) == (("2",), ("site-7",))
+
+
+def test_status_and_verify_say_that_a_site_without_a_score_was_excluded(monkeypatch):
+    manifest = sealed_with_the_owner_down(monkeypatch)
+    assert "site-7, excluded from the average" in dict(seal_rows(manifest.withheld, None))["Not judged"]
+    assert "site-7, excluded from the average" in "".join(not_judged(manifest.scorecard, has_parent=False))
 
 
 def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):

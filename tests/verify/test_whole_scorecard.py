@@ -140,20 +140,13 @@ def test_one_lost_class_among_1500_fails_the_model_though_the_seal_folds_it_into
 @pytest.mark.parametrize(
     ("kind", "width", "is_said"), [("classes", 300, 1), ("classes", 200, 0), ("flags", 65, 1), ("flags", 30, 0)]
 )
-def test_the_seals_lines_are_doubted_where_they_stand_for_other_classes_until_counts_come(kind, width, is_said):
+def test_the_seals_lines_are_said_to_be_shared_or_missing_until_counts_come(kind, width, is_said):
     targets = torch.arange(900) % width if kind == "classes" else (torch.rand(900, width) < 0.2).float()
     fleet = fleet_of([judged(targets, {"final": torch.randn(900, width)}, kind)])
     lacking = fleet_of([judged(targets, {"final": torch.randn(900, width)}, kind)], most_bytes=200)
     cards = fleet.sealed.first(FEW), lacking.card, fleet.card
-    said = ["any single class" in "".join(not_judged(each, has_parent=False)) for each in cards]
+    said = ["classes singly" in "".join(not_judged(each, has_parent=False)) for each in cards]
     assert said == [is_said, is_said, False]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes that are 256 apart share a line")
-def test_the_seal_gives_each_of_300_classes_its_own_rows():
-    labels = torch.arange(300).repeat(3)
-    sealed = fleet_of([judged(labels, {"final": outputs_for(labels, 300)})]).sealed
-    assert {each.rows for each in sealed.classes} == {3}
 
 
 @pytest.mark.parametrize(("most_bytes", "has_counts", "has_ranks"), [(1100, 1, 1), (450, 1, 0), (250, 0, 0)])

@@ -18,9 +18,10 @@ from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
 from skerry.formats.plan import Plan
 from skerry.formats.score import Scores, headline, pooled_scores
+from skerry.formats.scorecard import FEW
 from skerry.ops.fetch import Fetched, fetch
 from skerry.ops.fetch_snapshot import fetch_snapshot
-from skerry.verify.wording import notes_on_keeping, seal_rows
+from skerry.verify.wording import grouped, notes_on_keeping, seal_rows
 
 
 @click.command("fetch")
@@ -57,7 +58,11 @@ def command(
         def progress(what: str, pieces: int) -> Callable[[], None]:
             return partial(bars.advance, bars.add_task(f"Fetching {what}", total=pieces))
 
-        fetched = uvloop.run(fetch(bundle, out, audit=audit, wait=wait, progress=progress))
+        def say(text: str) -> None:
+            if screen.is_terminal or not as_json:
+                screen.print(text, markup=False)
+
+        fetched = uvloop.run(fetch(bundle, out, audit=audit, wait=wait, progress=progress, say=say))
     scores = {name: summary.score for name, summary in fetched.summaries.items() if summary.score}
     if as_json:
         print_json(
@@ -108,6 +113,8 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
     card = scorecard_of(plan, manifest, reports := fetched.summaries.values())
     for label, text in seal_rows(withheld_scores(plan, manifest, reports), manifest.cut_short, card):
         click.echo(f"{label}: {text}.")
+    for label, text in grouped("Excluded", ((each.site, each.reason) for each in manifest.excluded), FEW):
+        click.echo(f"{label}: {text.rstrip('.')}.")
     for suspect in suspects_of(reports, card):
         click.echo(f"Suspect: {suspect.site}: {suspect.reason}.")
     metric = headline(next(iter(scores), None), plan.training.metric)

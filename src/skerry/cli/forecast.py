@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import click
 from msgspec.structs import asdict
 
-from skerry.cli.options import amount, fleet_argument, json_option, seed_option, sites_option
+from skerry.cli.options import amount, budgets_option, fleet_argument, json_option, seed_option, sites_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.errors import BadInput
 from skerry.fleet import units
@@ -28,14 +28,7 @@ BAR_WIDTH = 30
 @click.command()
 @fleet_argument
 @sites_option
-@click.option(
-    "--budget",
-    "budgets",
-    multiple=True,
-    type=amount(units.parse_budget),
-    metavar="SIZE",
-    help='For every site, such as "3 models". Repeat it to draw the gap against the bill.',
-)
+@budgets_option(help='For every site, such as "3 models". Repeat it to draw the gap against the bill.')
 @seed_option
 @click.option("--device", default="cpu", show_default=True, help='Where gradients are taken, such as "cuda".')
 @click.option("--threads", type=click.IntRange(1), help="The most cores to use.")

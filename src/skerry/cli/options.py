@@ -1,6 +1,7 @@
 """The arguments and options that several commands take."""
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import click
@@ -28,9 +29,9 @@ duration_option = click.option(
     metavar="TIME",
     help='Squeeze the run into this time, such as "5 min". Links speed up and times shrink to match.',
 )
-budget_option = click.option(
-    "--budget", type=amount(units.parse_budget), metavar="SIZE", help='For every site, such as "3 models" or "20 MB".'
-)
+_budget = partial(click.option, "--budget", type=amount(units.parse_budget), metavar="SIZE")
+budget_option = _budget(help='For every site, such as "3 models" or "20 MB".')
+budgets_option = partial(_budget, "budgets", multiple=True)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 fleet_argument = click.argument("fleet_path", metavar="FLEET", type=click.Path(path_type=Path))
 bundle_argument = click.argument("bundle_path", metavar="BUNDLE", type=click.Path(path_type=Path))

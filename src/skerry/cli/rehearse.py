@@ -6,9 +6,8 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.options import amount, duration_option, fleet_argument, json_option, out_option, seed_option
+from skerry.cli.options import budgets_option, duration_option, fleet_argument, json_option, out_option, seed_option
 from skerry.cli.output import console, print_json, print_table
-from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes
 from skerry.formats.score import shown
@@ -20,14 +19,7 @@ BUDGET_FACTORS = (0.7, 1, 2)
 @click.command()
 @fleet_argument
 @out_option
-@click.option(
-    "--budget",
-    "budgets",
-    multiple=True,
-    type=amount(units.parse_budget),
-    metavar="SIZE",
-    help='A budget to try, such as "3 models". Repeat it. By default: 0.7, 1 and 2 times the fleet\'s own.',
-)
+@budgets_option(help='A budget to try, such as "3 models". Repeat it. By default: 0.7, 1 and 2 times the fleet\'s own.')
 @click.option("--sites", type=int, help=f"The size of the sample. By default, at most {SAMPLE_SITES}.")
 @seed_option
 @duration_option

@@ -44,6 +44,10 @@ def _show_site(bundle: Bundle, as_json: bool) -> None:
         print_table(site_rows(plan, snapshot))
     else:
         click.echo(f'{bundle.name} has not started the run "{plan.name}", set for {format_time(plan.start_unix_s)}.')
+        from skerry.daemon.site_model import leftover_models  # only this case reads tensor files
+
+        if leftovers := leftover_models(bundle):
+            click.echo(f"Warning: {leftovers}.")
 
 
 def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:

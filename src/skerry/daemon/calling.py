@@ -56,30 +56,31 @@ class Caller:
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
 
-    async def ask_among_many(self, site: int, question: Inspect) -> bytes:
+    async def ask_among_many(self, site: int, question: Inspect, retry_until: float = math.inf) -> bytes:
         """Handshakes that all began together would all end late, so only a few begin at a time."""
         async with self._turns:
-            asking = asyncio.ensure_future(self._ask_patiently(site, question))
+            asking = asyncio.ensure_future(self._ask_patiently(site, question, retry_until))
             await asyncio.wait([asking], timeout=TURN_S)
         return await asking
 
-    async def _ask_patiently(self, site: int, question: Inspect) -> bytes:
+    async def _ask_patiently(self, site: int, question: Inspect, retry_until: float) -> bytes:
         """While other sites' answers are still coming in, silence may only mean that this machine is busy."""
         while True:
             began = now()
             try:
                 answer = await self.ask(site, question, bytes)
             except Unreachable:
-                if now() - began < self.plan.link.patience_s or self._answered_at < (began + now()) / 2:
+                is_busy = now() - began >= self.plan.link.patience_s and self._answered_at >= (began + now()) / 2
+                if not is_busy or now() >= retry_until:
                     raise
             else:
                 self._answered_at = now()
                 return answer
 
-    async def inspect(self, question: Inspect, sites: Iterable[int]) -> Answers:
+    async def inspect(self, question: Inspect, sites: Iterable[int], retry_until: float = math.inf) -> Answers:
         async def ask_one(site: int) -> Snapshot | str:
             try:
-                return read_answer(await self.ask_among_many(site, question))
+                return read_answer(await self.ask_among_many(site, question, retry_until))
             except Unreachable as error:
                 return str(error)
 

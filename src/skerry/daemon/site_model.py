@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -37,10 +38,28 @@ def write_site_model(bundle: Bundle, outcome: SiteModel, tuned: State | None = N
 def read_site_model(bundle: Bundle) -> SiteModel | None:
     """None unless the file is whole, and was made at this site from this run's final model."""
     with suppress(BadInput, KeyError, msgspec.DecodeError):
-        label = msgspec.json.decode(read_metadata(bundle.site_model_path)[METADATA_KEY], type=_Label)
+        label = _read_label(bundle.site_model_path)
         if label == _label(bundle, read_state(bundle.site_model_path), label.outcome):
             return label.outcome
     return None
+
+
+def leftover_models(bundle: Bundle) -> str | None:
+    """In words. Copying a bundle runs no code, so an earlier run's models keep their names until the node starts."""
+    paths = bundle.final_path, bundle.average_path, bundle.site_model_path
+    if not (names := [each.name for each in paths if _plan_of(each) not in (None, bundle.settings.plan)]):
+        return None
+    return f'left from another run than "{bundle.plan.name}", until the node starts: {", ".join(names)}'
+
+
+def _plan_of(path: Path) -> str | None:
+    with suppress(BadInput, KeyError, msgspec.DecodeError):
+        return (read_manifest(path) or _read_label(path)).plan
+    return None
+
+
+def _read_label(path: Path) -> _Label:
+    return msgspec.json.decode(read_metadata(path)[METADATA_KEY], type=_Label)
 
 
 async def ensure_site_model(bundle: Bundle, tune: Callable[[], Awaitable[Failure | None]]) -> SiteModel:

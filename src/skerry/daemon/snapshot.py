@@ -13,7 +13,7 @@ from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores
+from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores, with_exclusions
 from skerry.formats.setbacks import setbacks
 from skerry.formats.status import SiteStatus
 from skerry.formats.suspects import by_accuracy, by_errors, by_rollbacks
@@ -98,9 +98,10 @@ class Snapshot(Struct, frozen=True, kw_only=True):
 
 def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> WithheldScores | None:
     """Those of the seal, or else those that the sites have reported of a final model without one."""
-    reports = [each for each in snapshots if each]
+    names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
     known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
-    scores = next(known, None) or pooled_report(_pooled(reports), plan.training, [site.name for site in plan.sites])
+    if (scores := next(known, None)) is None:
+        scores = with_exclusions(pooled_report(_pooled(reports), plan.training, names), _excluded(sealed, reports))
     card = scorecard_of(plan, sealed, reports) if any(each.evidence for each in reports) else None
     return msgspec.structs.replace(scores, trails_parent=True) if scores and card and setbacks(card) else scores
 
@@ -110,6 +111,7 @@ def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapsh
     names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
     card = (sealed.scorecard if sealed else None) or scorecard(_pooled(reports), plan.training, names)
     card = completed(card, evidence := {each.site.site: each.evidence for each in reports}, names)
+    card = with_exclusions(card, _excluded(sealed, reports))
     return card and with_suspects(card, suspects_of(reports, card), evidence)
 
 
@@ -120,6 +122,12 @@ def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) 
     found += by_traits({x.site.site: msgspec.msgpack.decode(x.traits, type=Traits) for x in snapshots if x.traits})
     found += (*by_errors(card), *by_accuracy(card)) if card else ()
     return tuple(sorted({each.site: each for each in reversed(found)}.values(), key=lambda each: each.site))
+
+
+def _excluded(sealed: Manifest | None, reports: Iterable[Snapshot]) -> set[str]:
+    if sealed:
+        return {each.site for each in sealed.excluded}
+    return {each.site.site for each in reports if each.site.outcome == "excluded"}
 
 
 def _pooled(snapshots: Iterable[Snapshot | None]) -> Withheld:

@@ -14,9 +14,8 @@ from msgspec.structs import asdict, replace
 from skerry.formats import evidence, intervals
 from skerry.formats.evidence import Counts, Evidence, Packed
 from skerry.formats.reporting import LEAST_CLASS_ROWS, short, worst_first
-from skerry.formats.scorecard import RECALL, Figure, Line, Scorecard, Suspect, Unjudged
+from skerry.formats.scorecard import RECALL, Bounds, Figure, Line, Scorecard, Suspect, Unjudged
 from skerry.formats.setbacks import is_site_behind
-from skerry.formats.tally import MOST_POOLED
 
 
 def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Sequence[str]) -> Scorecard | None:
@@ -36,13 +35,12 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
         site_metric=metric,
         classes=worst_first(classes, RECALL),
         sites=worst_first(sites.values(), metric),
-        unjudged=unjudged if few is None else replace(unjudged, classes=few, class_count=len(few)),
+        unjudged=unjudged if few is None else replace(unjudged, classes=few, class_count=len(few), lineless=0),
         sites_beside_parent=max(sealed.sites_beside_parent, sum(each.parent is not None for each in sites.values())),
         sites_behind_parent=max(sealed.sites_behind_parent, behind),
         left_out=max(0, sealed.left_out + len(sealed.classes) + len(sealed.sites) - len(classes) - len(sites)),
         labels=mode(each.labels for each in told.values()),
         uncounted=tuple(name for name in sites if classes and (name not in told or told[name].lacks_room)),
-        may_be_folded=sealed.may_be_folded and few is None,
     )
 
 
@@ -67,8 +65,8 @@ def _classes(sealed: Scorecard, told: Iterable[Evidence]) -> tuple[list[Line], t
         return list(sealed.classes), None
     width = mode(part.classes for part in parts)
     lines = {each.name: each for each in _class_lines(tuple(part for part in parts if part.classes == width))}
-    if width <= MOST_POOLED:  # among more, a line of the seal's may stand for another class, or for several
-        lines |= {x.name: x for x in sealed.classes if x.name not in lines or x.rows > 2 * lines[x.name].rows}
+    single = (each for each in sealed.classes if each.name.isdecimal())
+    lines |= {x.name: x for x in single if x.name not in lines or x.rows > 2 * lines[x.name].rows}
     names = map(str, range(width))
     return list(lines.values()), tuple(x for x in names if x not in lines or lines[x].rows < LEAST_CLASS_ROWS)
 
@@ -104,13 +102,17 @@ class _Class:
             return Figure(rows, final, average, parent, low, high, paired, None if paired is None else some)
 
         recall = figure(_Class._recall, intervals.of_share(self._recall(0) or 0, self.rows), evidence.ROWS)
-        line = Line(self._name, **asdict(recall), parent_lead=family._lead(2) if family else None)
+        fields = {name: value for name, value in asdict(recall).items() if name != "bounds"}
+        line = Line(self._name, **fields, parent_lead=family._lead(2) if family else None)
         if self.others:
             span = intervals.of_share(self._alarms(0) or 0, self.others)
             line = replace(line, false_alarms=figure(_Class._alarms, span, evidence.OTHERS))
         if self._area(0) is not None:
             span = intervals.of_pr_auc(self._ranks[0, 0], self._ranks[0, 1], self._weight)
-            line = replace(line, pr_auc=figure(_Class._area, span, evidence.ROWS, evidence.OTHERS))
+            area = figure(_Class._area, span, evidence.ROWS, evidence.OTHERS)
+            parent = family._bounds(2) if family and area.parent is not None else None
+            paired = family._bounds(0) if family and area.paired is not None else None
+            line = replace(line, pr_auc=replace(area, bounds=Bounds(self._bounds(0), self._bounds(1), parent, paired)))
         return replace(line, average_lead=self._lead(1))
 
     def _recall(self, model: int) -> float | None:
@@ -122,6 +124,9 @@ class _Class:
 
     def _alarms(self, model: int) -> float | None:
         return 100 * self._sums[evidence.ALARMS + model] / self._sums[evidence.OTHERS_WEIGHT] if self.others else None
+
+    def _bounds(self, model: int) -> intervals.Interval:
+        return intervals.pr_auc_bounds(self._ranks[model, 0], self._ranks[model, 1], self._weight)
 
     def _area(self, model: int) -> float | None:
         own, others = self._ranks[model]

@@ -52,11 +52,19 @@ def pr_auc(own: Floats, others: Floats, weight: float, ahead: float = 0.5) -> Fl
     return area
 
 
+def pr_auc_bounds(own: Floats, others: Floats, weight: float) -> Interval:
+    """They hold for any order within the bins. In the worst, an integral stands for the sum over a bin's rows."""
+    most, own, alarms = pr_auc(own, others, weight, 0), own[::-1], others[::-1].cumsum() / weight
+    least = 100 - 100 * (alarms * np.log1p(own / (own.cumsum() - own + alarms + 0.5))).sum() / own.sum()
+    return max(0, math.floor(10 * least)) / 10, min(1000, math.ceil(10 * most)) / 10
+
+
 def of_pr_auc(own: Floats, others: Floats, weight: float) -> Interval:
     """By a Bayesian bootstrap, over any order within the bins. The low end adds half a stray row of each kind."""
+    least, most = pr_auc_bounds(own, others, weight)
     used, random = own + others > 0, np.random.default_rng(0)
     own, others = (np.pad(each[used], 1) for each in (own, others))
     own[0] = others[-1] = 0.5
     own, others = (random.standard_gamma(each, (DRAWS, len(each))) for each in (own, others))
     worst, best = pr_auc(own, others, weight, 1), pr_auc(own[:, 1:-1], others[:, 1:-1], weight, 0)
-    return float(np.percentile(worst, 2.5)), float(np.percentile(best, 97.5))
+    return min(least, float(np.percentile(worst, 2.5))), max(most, float(np.percentile(best, 97.5)))

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.formats.structure import PROBE_TOLERANCE, SCALES_PREFIX, Probe, Scaling, Structure
+from skerry.formats.structure import SCALES_PREFIX, Probe, Scaling, Structure
 
 
 class TensorSpec(Struct, frozen=True):
@@ -68,14 +68,6 @@ class Layout(Struct, frozen=True):
         scales = (TensorSpec(each.name, (2, each.size), "float32", False, changes=True) for each in kept)
         structure = self.structure and replace(self.structure, scalings=kept)
         return replace(self, tensors=(*self.own_tensors, *scales), structure=structure)
-
-    def is_same_model(self, other: "Layout") -> bool:
-        """Two traces of one model may differ in their batch, and in the last digits of their results."""
-        ours, theirs = self.probe, other.probe
-        if ours is None or theirs is None or (ours.example, ours.integers) != (theirs.example, theirs.integers):
-            return self.plain == other.plain
-        gaps = (theirs.gap(call, ours.results[call]) for call in ours.results.keys() & theirs.results.keys())
-        return self.plain == other.plain and all(gap <= PROBE_TOLERANCE for gap in gaps)
 
     @property
     def trained(self) -> int:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.plan import Plan
-from skerry.formats.scorecard import Scorecard, WithheldScores
+from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.traces import OwnScores
 
 MANIFEST_VERSION = 3
@@ -195,6 +195,7 @@ def final_manifest(
         names = tuple(plan.sites[site].name for site in chosen.shapers)
         corrections.append(Correction(chosen.digest.hex(), seal.passes, chosen.passes, *losses, names))
     absent = {site if isinstance(site, str) else plan.sites[site].name: weight for site, weight in seal.absent or ()}
+    excluded = {each.site for each in average.excluded}
     return replace(
         average,
         stage="final",
@@ -203,9 +204,9 @@ def final_manifest(
         corrections=tuple(corrections),
         cut_short=seal.cut_short,
         is_falling=seal.is_falling,
-        withheld=seal.withheld,
+        withheld=with_exclusions(seal.withheld, excluded),
         judged_weight=seal.judged_weight,
         absent=average.absent if seal.absent is None else absent,
         untaught=seal.untaught,
-        scorecard=Scorecard.unpacked(seal.scorecard),
+        scorecard=with_exclusions(Scorecard.unpacked(seal.scorecard), excluded),
     ).sealed()

@@ -10,7 +10,7 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
-from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Floats
+from skerry.formats.tally import Floats
 from skerry.formats.withheld import Scored, SiteError, Withheld
 
 LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
@@ -61,20 +61,19 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
     metric, errors = site_metric(both, chosen), {each.site: each for each in both.by_site}
     lines = [site_line(names[site], each, metric) for site, each in errors.items() if training.hides(each.rows)]
     sites = worst_first(filter(None, lines), metric)
-    classes = list(_class_lines(both))
+    classes = [each for each in _class_lines(both) if each.name]
     scored = {each.name for each in sites}
     few = tuple(each.name for each in classes if each.rows < LEAST_CLASS_ROWS or both.stands_in)
     silent = tuple(name for name in names if name not in scored)
     unknown = chosen.name if chosen and both.headline(chosen) != chosen else None
-    has_flags = both.final and both.final.tally and both.final.tally.kind == "flags"
+    lineless = max(both.widths) - sum(each.name.isdecimal() for each in classes) if both.widths else 0
     return Scorecard(
         site_metric=metric,
         classes=worst_first((each for each in classes if each.rows), RECALL),
         sites=sites,
-        unjudged=Unjudged(few, silent, len(few), len(silent), unknown),
+        unjudged=Unjudged(few, silent, len(few), len(silent), unknown, lineless),
         sites_beside_parent=sum(each.parent is not None for each in sites),
         sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
-        may_be_folded=len(classes) > MOST_POOLED // 2 if has_flags else len(classes) == MOST_CLASSES,
     )
 
 
@@ -141,9 +140,9 @@ def _class_lines(sums: Withheld) -> Iterator[Line]:
     paired = (
         _recalls(some.final, len(rows)) if (some := sums.with_parent) and some.final else np.full(len(rows), np.nan)
     )
-    for number, count in enumerate(rows):
+    for number, (name, count) in enumerate(zip(sums.column_names, rows, strict=True)):
         ours, before, theirs, lead = (short(each[number]) for each in (final, average, parent, leads.round(1)))
-        yield Line(str(number), round(count), ours, before, theirs, lead, paired=short(paired[number]))
+        yield Line(name, round(count), ours, before, theirs, lead, paired=short(paired[number]))
 
 
 def _rights(model: Scored, width: int) -> Floats:

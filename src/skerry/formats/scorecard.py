@@ -4,6 +4,8 @@ These are stored in manifests, whose checksums must hold. So a field may be adde
 """
 
 import zlib
+from collections.abc import Container
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -13,6 +15,18 @@ from skerry.formats.score import Metric
 
 FEW = 5  # lines or names that are always kept
 RECALL, FALSE_ALARMS, PR_AUC = Metric("recall", "higher"), Metric("false_alarms", "lower"), Metric("pr_auc", "higher")
+ROUGH_POINTS = 5.0  # an estimate that can be further off is shown and compared only by its bounds
+
+Span = tuple[float, float]
+
+
+class Bounds(Struct, frozen=True, omit_defaults=True):
+    """For each estimate in a figure, the least and the most that the exact score of the same rows can be."""
+
+    final: Span | None = None
+    average: Span | None = None
+    parent: Span | None = None
+    paired: Span | None = None
 
 
 class Figure(Struct, frozen=True, omit_defaults=True):
@@ -26,6 +40,7 @@ class Figure(Struct, frozen=True, omit_defaults=True):
     high: float | None
     paired: float | None = None
     paired_rows: int | None = None
+    bounds: Bounds | None = None
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
@@ -51,6 +66,12 @@ class Line(Struct, frozen=True, omit_defaults=True):
         return self.final if self.paired is None else self.paired
 
 
+def rough(scores: Line | Figure, model: str) -> Span | None:
+    """The bounds of that model's score, if they must stand in its place."""
+    span: Span | None = getattr(scores.bounds, model) if isinstance(scores, Figure) and scores.bounds else None
+    return span if span and max(abs(each - getattr(scores, model)) for each in span) > ROUGH_POINTS else None
+
+
 class Unjudged(Struct, frozen=True):
     """What had too few rows for a score, or gave none. A list may be shorter than its count."""
 
@@ -59,6 +80,8 @@ class Unjudged(Struct, frozen=True):
     class_count: int = 0
     site_count: int = 0
     metric: str | None = None  # the plan's headline, if no site could compute it
+    lineless: int = 0  # classes or flags that have no line of their own in the seal
+    excluded: tuple[str, ...] = ()  # those of `sites` that were excluded from the average
 
     def first(self, most: int) -> "Unjudged":
         return replace(self, classes=self.classes[:most], sites=self.sites[:most])
@@ -83,7 +106,6 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
     uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
     without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
-    may_be_folded: bool = False  # the seal has as many lines as a model with more classes or flags would get
 
     def label(self, name: str) -> str:
         """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""
@@ -154,3 +176,13 @@ class WithheldScores(Struct, frozen=True, kw_only=True):
     @property
     def is_of_use(self) -> bool:
         return self.beats_constant is not False and not self.trails_parent
+
+
+_Scores = TypeVar("_Scores", Scorecard, WithheldScores)
+
+
+def with_exclusions(scores: _Scores | None, excluded: Container[str]) -> _Scores | None:
+    if scores is None:
+        return None
+    names = tuple(each for each in scores.unjudged.sites if each in excluded)
+    return replace(scores, unjudged=replace(scores.unjudged, excluded=names))

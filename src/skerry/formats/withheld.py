@@ -9,14 +9,15 @@ A run without a seal stores these sums, so fields are only added, at the end.
 import math
 from collections.abc import Iterable
 from functools import reduce
+from operator import add
 from typing import Any, TypeVar
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from skerry.formats.score import Metric, headline
-from skerry.formats.tally import Tally
+from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
 
@@ -91,13 +92,7 @@ class Vote(Struct, frozen=True, array_like=True):
     saving: float = 0.0  # weighted: the share of the loss that the candidate saves
 
     def __add__(self, other: "Vote") -> "Vote":
-        return Vote(
-            self.weight + other.weight,
-            self.rows + other.rows,
-            self.squared_weights + other.squared_weights,
-            self.lead + other.lead,
-            self.saving + other.saving,
-        )
+        return Vote(*map(add, astuple(self), astuple(other)))
 
 
 class Withheld(Struct, frozen=True, array_like=True):
@@ -123,12 +118,14 @@ class Withheld(Struct, frozen=True, array_like=True):
     heldout: "Withheld | None" = None  # the same sums for the rows of `site_heldout`
     with_parent: "Withheld | None" = None  # in place of `parent`: the sums of the sites that have one, if some do not
     made: Tally | None = None  # for classes that a site has no judging rows of: see `learning.align.made_judging`
+    widths: tuple[int, ...] = ()  # how many classes or flags a row has: the fewest and the most, if rows differ
 
     def __add__(self, other: "Withheld") -> "Withheld":
         ours, theirs = self, other
         if self.rows and other.rows and self.stands_in != other.stands_in:
             ours, theirs = (each._without_sums() if each.stands_in else each for each in (self, other))
         is_partial = any(each.final and not each.parent for each in (ours, theirs))
+        widths = sorted({*ours.widths, *theirs.widths})
         return Withheld(
             ours.weight + theirs.weight,
             ours.sites + theirs.sites,
@@ -150,7 +147,20 @@ class Withheld(Struct, frozen=True, array_like=True):
             _either(ours.heldout, theirs.heldout),
             _either(ours.beside_parent, theirs.beside_parent) if is_partial else None,
             _either(self.made, other.made),
+            (*widths[:1], *widths[1:][-1:]),
         )
+
+    @property
+    def column_names(self) -> list[str]:
+        """What each column of `class_rows` stands for: one class or flag, or several, such as "3+259"."""
+        columns = range(len(self.class_rows.sums[0]) if self.class_rows else 0)
+        width = max(self.widths, default=len(columns))
+        if not (self.final and self.final.tally and self.final.tally.kind == "flags"):
+            shared = (range(column, width, MOST_CLASSES) for column in columns)
+            return ["+".join(map(str, each if len(each) <= 3 else (*each[:2], "…", each[-1]))) for each in shared]
+        if len(self.widths) > 1:
+            return [""] * len(columns)  # the sums of rows that differ in length are no one flag's
+        return [str(column * math.ceil(width / MOST_POOLED)) for column in columns]
 
     @property
     def beside_parent(self) -> "Withheld | None":

@@ -22,6 +22,7 @@ from skerry.daemon.inspection import SUMMARY
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import SETTINGS_FILE, Bundle
+from skerry.fleet.units import format_duration, list_names
 from skerry.formats.chunks import chunks_series, entries_in, index_of, name_of, size_of
 from skerry.formats.manifest import Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.messages import Hello, Standing
@@ -40,9 +41,11 @@ from skerry.tensors.scales import Scales, fold
 from skerry.tensors.state import State, state_digest
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.models import open_model
+from skerry.waiting import now
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
 MOST_EARLY_LOOKS, EARLY_TRIES = 16, 3  # before the cutoff, and the silent sites that one look may try
+LOOKS = 1 / 16, 1 / 8, 1 / 4, 1 / 2, 1  # when late sites are asked again, in grace periods
 SEAL_BYTES = 2000  # a guess
 NEEDS_SEED = (
     "%s: build_model() draws random values that are not in the model's state dict, and so not in its file. The file "
@@ -52,6 +55,7 @@ NEEDS_SEED = (
 log = logging.getLogger(__name__)
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
+Say = Callable[[str], None]  # tells the user what is waited for
 
 
 @dataclass(frozen=True)
@@ -62,7 +66,9 @@ class Fetched:
     audit_pieces_missing: int
 
 
-async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
+async def fetch(
+    bundle: Bundle, path: Path, *, audit: int, wait: bool, progress: Progress, say: Say = log.info
+) -> Fetched:
     """Does only what is still missing from the folder, apart from the summaries, which it always asks for again.
 
     An earlier summary stands in for a silent site only if that had finished.
@@ -71,10 +77,12 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
     manifest = _fetched_before(out, plan)
     async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
         if wait and not manifest:
+            say("Waiting for the merge to finish. `skerry status` shows how far the run is.")
             await _await_merge(bundle, observer)
         fresh, unreachable = await observer.inspect(SUMMARY, range(len(plan.sites)))
         if wait:
-            fresh = await _ask_again(observer, fresh, lambda each: each.site.model_digest, enough=len(fresh) // 2 + 1)
+            most = len(fresh) // 2 + 1
+            fresh = await _ask_again(observer, fresh, lambda each: each.site.model_digest, most, "the final model", say)
         if manifest:
             _check_sites_hold(manifest, out, fresh)
         else:
@@ -90,7 +98,9 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
             manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
         if wait and manifest.stage == "final":  # last, since the sites that serve the model may leave meanwhile
-            fresh = await _ask_again(observer, fresh, lambda each: each.score or each.evidence, enough=len(fresh))
+            fresh = await _ask_again(
+                observer, fresh, lambda each: each.score or each.evidence, len(fresh), "the scores", say
+            )
             write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
             _check_sites_hold(manifest, out, fresh)
     if manifest.stage == "final":  # until then, the finished sum is kept for the final model
@@ -158,15 +168,27 @@ async def _await_merge(bundle: Bundle, observer: Caller) -> None:
 
 
 async def _ask_again(
-    observer: Caller, snapshots: dict[str, Snapshot], has: Callable[[Snapshot], object], enough: int
+    observer: Caller,
+    snapshots: dict[str, Snapshot],
+    has: Callable[[Snapshot], object],
+    enough: int,
+    what: str,
+    say: Say,
 ) -> dict[str, Snapshot]:
-    """Sites finish a little apart, and then take a moment to score the model. They get a grace period."""
-    plan = observer.plan
-    for share in (1 / 16, 1 / 16, 1 / 8, 1 / 4, 1 / 2):
+    """Sites finish a little apart, and then take a moment to score the model. They get a grace period.
+
+    The looks count towards that period, since one takes long while sites come and go.
+    """
+    plan, began_at = observer.plan, now()
+    for share in LOOKS:
         late = [i for i, site in enumerate(plan.sites) if site.name in snapshots and not has(snapshots[site.name])]
-        if late and len(snapshots) - len(late) < enough:
-            await asyncio.sleep(share * plan.merge.grace_s)
-            snapshots = snapshots | (await observer.inspect(SUMMARY, late))[0]
+        if len(snapshots) - len(late) >= enough or not late or now() >= began_at + plan.merge.grace_s:
+            break
+        if share == LOOKS[0]:
+            longest = format_duration(plan.merge.grace_s + plan.link.patience_s)
+            say(f"Waiting up to about {longest} for {what} at {list_names([plan.sites[i].name for i in late])}.")
+        await asyncio.sleep(max(0, began_at + share * plan.merge.grace_s - now()))
+        snapshots = snapshots | (await observer.inspect(SUMMARY, late, began_at + plan.merge.grace_s))[0]
     return snapshots
 
 

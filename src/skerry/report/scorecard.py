@@ -9,7 +9,7 @@ import numpy as np
 from matplotlib.axes import Axes
 
 from skerry.formats.reporting import LEAST_CLASS_ROWS
-from skerry.formats.scorecard import Figure, Line, Scorecard
+from skerry.formats.scorecard import Figure, Line, Scorecard, rough
 from skerry.formats.tally import Floats
 from skerry.report.drawing import BLUE, INK, MOST_NAMED, RED, Plot, render, shortened
 from skerry.verify.findings import Column, columns_of, falls
@@ -100,7 +100,9 @@ def _ranked(column: Column, plural: str, axes: Axes) -> bool:
 
 
 def _values(scores: Sequence[Line | Figure | None], field: str) -> Floats:
-    return np.array([getattr(each, field, math.nan) for each in scores], float)
+    """A rough estimate gets no mark."""
+    sure = (None if each and field not in ("low", "high") and rough(each, field) else each for each in scores)
+    return np.array([getattr(each, field, math.nan) for each in sure], float)
 
 
 def _heading(column: Column) -> str:

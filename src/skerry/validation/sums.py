@@ -82,6 +82,7 @@ class Summing:
             class_rows=guessed.class_rows() if guessed else None,
             own_weight=weight * has_own,
             parent_to_average=replace(scored("parent", "average"), tally=None) if "parent" in tried else None,
+            widths=guessed.widths() if guessed else (),
         )
         by_loss = has_loss and (self.goes_by_loss or sums.headline(self.chosen).name not in OF_ERRORS)
         lead = (parts if by_loss else errors).excess("average", "final", weight)
@@ -175,6 +176,10 @@ class _Guessed:
         if self._kind == "quantities":
             return None
         return Tally("classes", [self._tally(self._guesses["average"], self._kept / self._summing.repeats).sums[1]])
+
+    def widths(self) -> tuple[int, ...]:
+        found = [each.classes or each.targets.shape[1] for each in self._guesses["average"]]
+        return () if self._kind == "quantities" else tuple(sorted({min(found), max(found)}))
 
     def changes(self, name: str, other: str) -> Tally | None:
         """A tally of made-up guesses, which are right just where only one of the two models is."""

@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 
 from skerry.formats.intervals import Z
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import FALSE_ALARMS, FEW, PR_AUC, RECALL, Figure, Line, Scorecard
+from skerry.formats.scorecard import FALSE_ALARMS, FEW, PR_AUC, RECALL, ROUGH_POINTS, Figure, Line, Scorecard, rough
 from skerry.verify.wording import describe_unjudged, some_names
 
 CHANCE = 0.05  # that any line of one kind is listed, for a model that is no worse in any
@@ -35,6 +35,9 @@ class Column(NamedTuple):
             return self.metric.format(value)
         return f"{value:.{min(6, 1 - math.floor(math.log10(value))) if 0 < value < 1 else 1}f}%"
 
+    def shown(self, scores: Line | Figure, model: str) -> str:
+        return " to ".join(map(self.format, rough(scores, model) or [getattr(scores, model)]))
+
 
 class Fall(NamedTuple):
     column: Column
@@ -44,7 +47,7 @@ class Fall(NamedTuple):
     standard_errors: float
 
     def __str__(self) -> str:
-        ours, theirs = (self.column.format(each) or "no number" for each in _compared(self.scores, self.rival))
+        ours, theirs = (self.column.shown(self.scores, x) or "no number" for x in _compared(self.scores, self.rival))
         is_partial = self.rival == "parent" and self.scores.paired is not None
         rows = "the rows that scored both" if is_partial else f"{self.scores.rows:,} rows"
         return (
@@ -100,21 +103,22 @@ def not_judged(card: Scorecard | None, *, has_parent: bool, most: int | None = F
         yield "false alarms and PR-AUC, which need the counts that sites send to `fetch`"
     elif names := classes(each for each in judged if not each.pr_auc):
         yield f"the PR-AUC of class {names}, for which not all sites sent histograms"
+    if names := classes(each for each in judged if each.pr_auc and rough(each.pr_auc, "final")):
+        yield f"the PR-AUC of class {names} to within {ROUGH_POINTS:g} points: the sites' histograms only bound it"
     if card.site_metric.name == "loss" and not card.classes:
         yield "any class, since only the task's own loss knows what the outputs mean"
     if card.left_out:
         yield f"{card.left_out:,} of the better classes and sites, for which the seal had no bytes"
 
 
-def _compared(scores: Line | Figure, rival: Rival) -> tuple[float | None, float | None]:
-    if rival == "average":
-        return scores.final, scores.average
-    return scores.final if scores.paired is None else scores.paired, scores.parent
+def _compared(scores: Line | Figure, rival: Rival) -> tuple[str, str]:
+    return "paired" if rival == "parent" and scores.paired is not None else "final", rival
 
 
 def _lead(metric: Metric, scores: Line | Figure, rival: Rival, class_rows: int) -> float:
     """The rival's, in standard errors. Only lines are compared row by row, so a figure must fall further."""
-    ours, theirs = _compared(scores, rival)
+    spans = [rough(scores, model) or [getattr(scores, model)] for model in _compared(scores, rival)]
+    ours, theirs = list[float | None]([spans[0][-1], spans[1][0]])  # a fall must hold for any scores within bounds
     if ours is None or theirs is None:
         return 0.0 if theirs is None else math.inf
     if (fall := metric.merit(theirs - ours)) <= LEAST_SHARE * abs(theirs):

@@ -8,9 +8,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.site_model import leftover_models, read_site_model
 from skerry.daemon.snapshot import Snapshot, scorecard_of, suspects_of, withheld_scores
 from skerry.errors import BadInput
-from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SITES_DIR, file_digest
+from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SETTINGS_FILE, SITE_MODEL_FILE, SITES_DIR, Bundle, file_digest
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.plan import Plan
 from skerry.formats.score import BREACH, Scores, pooled_scores
@@ -36,9 +37,19 @@ def verify(path: Path) -> Verdict:
         return _verify_rehearsal(RunRecord(path))
     if (fetched := FetchedFolder(path)).summaries_path.is_file():
         return _verify_fetched(fetched)
+    of_bundle = []
+    if path.name == SITE_MODEL_FILE and path.with_name(SETTINGS_FILE).is_file():
+        of_bundle, path = [_check_site_model(Bundle.open(path.parent))], path.parent
     check, model = open_model(_newest_model(path, "Give a model file, or the folder of `local` or `fetch`"), None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
-    return _verdict("model", [check, average], model)
+    return _verdict("model", [*of_bundle, check, average], model)
+
+
+def _check_site_model(bundle: Bundle) -> Check:
+    if outcome := read_site_model(bundle):
+        return judged(1, "site model", [], f"this run's: {outcome.words}. All other lines are of {FINAL_FILE}")
+    problem = leftover_models(bundle) or "it is damaged, or was not made at this site from this run's final model"
+    return judged(1, "site model", [problem], "")
 
 
 def _newest_model(path: Path, advice: str) -> Path:

@@ -81,6 +81,7 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorec
         yield "Held out", _describe_heldout(line)
     if scores and scores.weakest_classes:
         yield "Worst classes", f"by recall, {_describe_classes(scores.weakest_classes, card)}"
+        yield "Their rows", _describe_rows(scores.weakest_classes, card)
     if card and card.without_suspects:
         yield "Without suspects", _describe_classes(card.without_suspects[:FEW], card)
     if scores and scores.worst:
@@ -110,6 +111,17 @@ def _describe_classes(lines: Iterable[Line], card: Scorecard | None) -> str:
     return ", ".join(f"{_label(each.name, card)}: {each.final or 0:.1f}% ({each.rows:,} rows)" for each in lines)
 
 
+def _describe_rows(lines: Sequence[Line], card: Scorecard | None) -> str:
+    """Only a line that was made of the sites' counts has an interval."""
+    counted = "the withheld and held-out rows in the sites' summaries, each counted once"
+    weighted = "withheld and held-out rows, with each of a site's two sets weighted by its training rows"
+    if not (sealed := [_label(each.name, card) for each in lines if each.low is None]):
+        return f"{counted}; `status` weights them, so its recalls can differ"
+    if len(sealed) == len(lines):
+        return f"{weighted}; with the sites' counts, `fetch` takes each row once, so its recalls can differ"
+    return f"{counted}; but for class {list_names(sealed, None)}, the seal's {weighted}"
+
+
 def _describe_heldout(line: Line) -> str:
     metric = Metric.named(line.name)
     beside = _beside(metric, {"the average": line.average}, line)
@@ -119,15 +131,19 @@ def _describe_heldout(line: Line) -> str:
 def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | None = FEW) -> Iterator[str]:
     if unjudged.metric:
         yield f"{unjudged.metric}, which no site could compute on the rows that judge"
-    if card and card.may_be_folded:
+    if unjudged.lineless:
         yield (
-            f"any single class, if there are over {MOST_CLASSES} classes or {MOST_POOLED} flags: "
-            "the seal's lines then stand for other classes than they name"
+            f"{unjudged.lineless:,} classes singly, which needs the counts that sites send to `fetch`: in the seal, "
+            f"over {MOST_CLASSES} classes share lines, and of over {MOST_POOLED} flags only some have one"
         )
     if classes := [_label(each, card) for each in unjudged.classes]:
         yield f"class {some_names(classes, most, unjudged.class_count)}, for too few rows"
-    if unjudged.sites:
-        yield f"{some_names(unjudged.sites, most, unjudged.site_count)}, for too few rows or no answer"
+    if excluded := unjudged.excluded:
+        yield f"{some_names(excluded, most)}, excluded from the average and without a score"
+    if sites := [each for each in unjudged.sites if each not in excluded]:
+        yield f"{some_names(sites, most, unjudged.site_count - len(excluded))}, for too few rows or no answer"
+    elif unjudged.site_count > len(excluded):
+        yield f"{unjudged.site_count - len(excluded):,} more sites"
 
 
 def some_names(names: Sequence[str], most: int | None, count: int = 0) -> str:

@@ -98,7 +98,7 @@ class Twin:
         return MovedCodes(self._add_move, places).run(model) if places else model()
 
     def _moved(self, rows: Inputs) -> Any:
-        self._rows, self._embeddings = rows, 0
+        self._rows = rows
 
         def parts() -> Iterator[Any]:
             for number, leaf in enumerate(leaves(rows.call)):

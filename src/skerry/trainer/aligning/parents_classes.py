@@ -61,12 +61,13 @@ def with_made_rows(
             size = min((each for each in calls if each >= count), default=0)
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
             if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index):
-                taught, lines = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}), folded(made).sums
+                taught = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}, sums.column_names)
+                lines = folded(made).sums
                 return replace(sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(lines[0]))]]))
     return sums
 
 
-def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int]) -> set[int]:
+def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int], names: list[str]) -> set[int]:
     """No made row reaches a spare output, nor a class that only a code shows. The parent's scorecard tells them apart.
 
     Without one, that doubt is left for a model that takes integers, which cannot be moved.
@@ -74,6 +75,7 @@ def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int]) -> set[int]:
     manifest = read_manifest(path) if (path := bundle.find_parent()) else None
     if manifest and (card := manifest.scorecard) and len(card.unjudged.classes) == card.unjudged.class_count:
         without_rows = {*card.unjudged.classes} - {each.name for each in card.classes}
-        return {each for each in classes if str(each) not in without_rows}
+        firsts = {name.partition("+")[0] for name in without_rows}  # a shared line may have gained classes since
+        return {each for each in classes if names[each].partition("+")[0] not in firsts}
     has_codes = any(isinstance(each, Tensor) and not each.is_floating_point() for each in leaves(real.call))
     return classes if has_codes else set()
