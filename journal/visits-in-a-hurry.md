@@ -44,16 +44,17 @@ One machine was lost near the end. The 453 sites that finished on the others hol
 
 ## Leaving time for the seal
 
-Since 67654507 each caller reads the run's clock. The passes leave the planned ending, times how much slower visits are than planned, and as long again as the average took.
+Since 67654507 each caller reads the run's clock. The passes leave a quarter more than the longer of two times: the ending's forecast, times how much slower visits are than planned, and what the average took.
 That last term is a guess from three real runs, whose seals took 0.5 to 1.1 times their averages. Without a clock, the passes would not see the time that no visit counted.
 They give up at most a fifth of their time, and one caller moves that by at most a quarter of the way. A calm fleet fills at most 78% of it, so no clock costs it a pass.
 
 | 24 simulated sites, a deadline of 1,800 s, and 39 passes planned | Before | After |
 | --- | --- | --- |
-| All links have 45% of their rate | 1,870 s, 30 passes | 1,742 s, 23 passes |
+| All links have 45% of their rate | 1,870 s, 30 passes | 1,759 s, 24 passes |
 | 40% | 1,937 s, 25 passes | 1,806 s, 19 passes: still late |
 
 We tried 40% first, and added 45% once that had shown the bound. The rule's cost in score has not been measured.
+The first version added both times, and the plan's margin too. With `--whole --churn`, seed 42027 then ended 13 minutes early, with 15 passes where it had made 20. Without the quarter, the fleet at 45% was 14 s late.
 
 ## Where steps are lost
 
@@ -65,6 +66,7 @@ So owners nearly always step, and the loss is between one owner and the next. Wa
 | As it ships | 174 and 181 s | 70 and 77% |
 | Waiting for the holder | 178 and 212 s | 71 and 78% |
 
+When time is short, 15 visits under spells of 5 minutes kept 89% of their steps and took 125 s each, which is 88% of the planned pace. With spells of 30 minutes it was 98% and 119 s. Churn began after the average.
 A second holder of each state has not been tried. It would cost about 15% more bytes.
 
 ## Slow links

@@ -55,11 +55,11 @@ def test_slow_visits_are_made_fewer_but_no_fewer_than_half(took_s, passes):
     assert (course.passes, course.progress, rules.cut_short(PLAN, course)) == (passes, 1, rules.LATE)
 
 
-@pytest.mark.parametrize("unseen_s", [lambda _: 200, lambda number: 200 + 2 * number])
+@pytest.mark.parametrize("unseen_s", [lambda _: 20, lambda _: 200, lambda number: 200 + 2 * number])
 def test_slow_visits_leave_time_for_an_ending_that_is_as_slow(unseen_s):
     course, _, shares = run(took_s=lambda _: 30, unseen_s=unseen_s, merge_s=MERGE_S)
     left_s = MERGE_S - course.elapsed_s - unseen_s(course.tries)
-    assert left_s == pytest.approx(3 * ENDING_S + 200, abs=30)
+    assert left_s == pytest.approx(1.25 * max(3 * ENDING_S, unseen_s(0)), abs=30)
     assert course.progress > 0.99 and max(shares) < 0.02
 
 

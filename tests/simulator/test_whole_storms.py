@@ -7,6 +7,7 @@ from itertools import cycle
 import pytest
 from msgspec.structs import replace
 
+from simulator import weather
 from simulator.desk import StandInDesk
 from simulator.faults import Trouble
 from simulator.fleet import simulate
@@ -104,6 +105,10 @@ def test_a_fleet_whose_links_are_all_slower_than_planned_ends_by_its_deadline(sp
         assert fleet.run_until(lambda: all(machine.final for machine in fleet.machines), DAY_S)
         assert fleet.now_s < plan.duration_s
         assert fleet.finals[0].manifest.corrections[0].passes > planned_passes(plan) / 2
+
+
+def test_a_churning_fleet_that_would_end_in_time_keeps_its_passes():
+    assert weather.run_seed(42027, whole=True)[0].broken is None
 
 
 @pytest.mark.parametrize("room", [10, 1])

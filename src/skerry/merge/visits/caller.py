@@ -65,7 +65,8 @@ async def call(
 def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
     plan = setting.context.plan
     assert plan.align
-    since_s, ending_s = clock.elapsed_s() - clock.cutoff_s, plan.align.duration_s - setting.plan.duration_s
+    since_s = clock.elapsed_s() - clock.cutoff_s
+    ending_s = plan.align.expected_s - plan.align.passes(len(plan.cells)) * setting.plan.visit_s
     return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, ending_s)
 
 

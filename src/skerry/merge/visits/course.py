@@ -23,7 +23,7 @@ CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
 MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
-SEAL_AVERAGES = 1.0  # what delays the average delays the seal, which has taken half as long or a little more
+ENDING_SLACK = 1.25
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
 
@@ -51,12 +51,12 @@ def ordered(course: Course) -> Course:
 
 
 def timed(plan: VisitPlan, course: Course, since_s: float, merge_s: float, ending_s: float) -> Course:
-    """Leaves time for the result and the seal, for which the plan has `ending_s`.
+    """Leaves time for the result and the seal, whose forecast is `ending_s`, and at least what the average took.
 
     `since_s` is the time since the cutoff by one cell's clock, and `merge_s` that from the cutoff to the deadline.
     """
     average_s = course.average_s if course.tries else max(0.0, since_s)
-    ending_s = ending_s * max(1.0, course.visit_s / plan.visit_s) + SEAL_AVERAGES * average_s
+    ending_s = ENDING_SLACK * max(ending_s * course.visit_s / plan.visit_s, ending_s, average_s)
     over_s = since_s + plan.duration_s - course.elapsed_s + ending_s - merge_s
     yielded_s = _towards(course, course.yielded_s, min(max(0.0, over_s), MOST_YIELDED * plan.duration_s))
     return replace(course, average_s=average_s, yielded_s=yielded_s)
