@@ -33,7 +33,7 @@ class Split:
     correction_bits: float = 6.0  # on a usual budget
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
     whole_gossip_share: float = 0.04  # in place of `gossip_share`, where whole passes follow
-    visit_rows: int = 2048  # the most that a member takes in a whole pass
+    visit_rows: int = 0  # the most that a member takes in a whole pass; 0 goes by the model's size
 
 
 @dataclass(frozen=True, kw_only=True)

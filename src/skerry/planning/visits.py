@@ -27,6 +27,7 @@ CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton
 HANDSHAKES_A_CELL = 12  # with the last cell's owners
 ROUND_TRIPS = 12
 CODING_S_A_VALUE = 1e-7
+USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
 SIDES = 512, 256, 128  # of a block. Smaller ones learn a little less, but a small model then has more owners
 
 
@@ -98,7 +99,7 @@ class VisitCosts:
             visit_s=visit_s,
             gradient_s=work_s + min(spare_s / 4, max(1.0, visit_s / 2)),
             duration_s=duration_s,
-            rows=request.split.visit_rows,
+            rows=request.split.visit_rows or max(USUAL_ROWS, self._values // VALUES_A_ROW),
             settings=WholeSettings(self.side, pace=PaceSettings(has_parent=request.parent is not None)),
         )
 
