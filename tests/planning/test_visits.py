@@ -33,6 +33,12 @@ def test_at_the_real_size_bytes_limit_the_visits_and_time_does_not():
     assert plan.align.visits.laps == unhurried.align.visits.laps > 30
 
 
+def test_a_larger_model_takes_more_rows_in_a_pass():
+    small, large = (plan_for(each).align.visits for each in (request(600, turns="whole"), northwake(turns="whole")))
+    assert small.rows == 2048
+    assert large.rows > 20 * small.rows
+
+
 def test_a_small_model_in_a_hurry_gets_more_owners():
     hurried, unhurried = (plan_for(request(600, turns="whole", duration_s=hours * HOUR_S)) for hours in (6, 100))
     assert hurried.align.visits.settings.side < unhurried.align.visits.settings.side == 512
