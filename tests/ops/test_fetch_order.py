@@ -40,7 +40,7 @@ def test_the_model_comes_once_most_sites_have_it_and_the_scores_afterwards(tmp_p
     observer = SimpleNamespace(plan=bundle.plan, inspect=inspect)
     monkeypatch.setattr(fetch, "observing", lambda *_, **__: nullcontext(observer))
     monkeypatch.setattr(fetch, "_fetch_model", fetch_model)
-    monkeypatch.setattr(fetch, "_await_merge", at_once)
+    monkeypatch.setattr(fetch, "await_merge", at_once)
     monkeypatch.setattr(asyncio, "sleep", at_once)
     fetched = asyncio.run(fetch.fetch(bundle, tmp_path / "out", audit=0, wait=True, progress=None))
     assert downloads == [(2, 3)]

@@ -92,7 +92,11 @@ def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_i
     assert "No site has the final model yet" in skerry("fetch", project.observer, "--out", out, "--audit", 1)
     assert (out / "average.safetensors").read_bytes() == (project.site("east") / "average.safetensors").read_bytes()
     assert not (out / "final.safetensors").exists()
-    assert skerry_json("verify", out)["promises"][0]["status"] == "passed"
+    promises = skerry_json("verify", out, "--promises", status=1)["promises"]
+    assert promises[0]["status"] == "passed"
+    assert [c["name"] for each in promises for c in each["checks"] if c["status"] == "failed"] == ["finished"]
+    skerry("verify", project.site("east"), status=1)
+    skerry("verify", out / "average.safetensors")
 
     assert skerry_json("finish", project.observer)["quick"]
     manifest = skerry_json("fetch", project.observer, "--out", out, "--wait")["manifest"]

@@ -9,15 +9,15 @@ import asyncio
 import logging
 import random
 import shutil
-import time
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
-from skerry.daemon.calling import Caller
+from skerry.daemon.calling import Answers, Caller
 from skerry.daemon.inspection import SUMMARY
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
@@ -25,12 +25,10 @@ from skerry.fleet.bundle import SETTINGS_FILE, Bundle
 from skerry.fleet.units import format_duration, list_names
 from skerry.formats.chunks import chunks_series, entries_in, index_of, name_of, size_of
 from skerry.formats.manifest import Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
-from skerry.formats.messages import Hello, Standing
 from skerry.formats.plan import Plan
 from skerry.formats.series import DECISION_BYTES, DECISIONS, SEAL, copy_series, decode_decisions, totals_series
-from skerry.net.transport import Unreachable
 from skerry.ops.download import Downloader
-from skerry.ops.finish import ordered_cutoff_s
+from skerry.ops.fetch_wait import IF_ALL_LEFT, await_merge
 from skerry.ops.observer import observing
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
@@ -43,8 +41,7 @@ from skerry.verify.fetched import FetchedFolder
 from skerry.verify.models import open_model
 from skerry.waiting import now
 
-ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
-MOST_EARLY_LOOKS, EARLY_TRIES = 16, 3  # before the cutoff, and the silent sites that one look may try
+TRIES_FROM_ONE_PLACE = 4  # of a download, each just after a finished site has answered: it may be out of budget
 LOOKS = 1 / 16, 1 / 8, 1 / 4, 1 / 2, 1  # when late sites are asked again, in grace periods
 SEAL_BYTES = 2000  # a guess
 NEEDS_SEED = (
@@ -66,38 +63,46 @@ class Fetched:
     audit_pieces_missing: int
 
 
+class _CutOff(RunFailed):
+    """Its text says how far the download has come."""
+
+
 async def fetch(
     bundle: Bundle, path: Path, *, audit: int, wait: bool, progress: Progress, say: Say = log.info
 ) -> Fetched:
     """Does only what is still missing from the folder, apart from the summaries, which it always asks for again.
 
-    An earlier summary stands in for a silent site only if that had finished.
+    An earlier summary stands in for a silent site only if that had finished. With `wait`, it returns only with the
+    final model.
     """
     plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
     async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
-        if wait and not manifest:
-            say("Waiting for the merge to finish. `skerry status` shows how far the run is.")
-            await _await_merge(bundle, observer)
-        fresh, unreachable = await observer.inspect(SUMMARY, range(len(plan.sites)))
-        if wait:
-            most = len(fresh) // 2 + 1
-            fresh = await _ask_again(observer, fresh, lambda each: each.site.model_digest, most, "the final model", say)
         if manifest:
+            fresh, unreachable = await _summaries(observer, wait, say)
             _check_sites_hold(manifest, out, fresh)
-        else:
+            summaries = _keep(plan, out, fresh)
+        elif wait:
+            say("Waiting for the merge to finish. `skerry status` shows how far the run is.")
+        stops = Counter[str]()
+        while not manifest:
+            fresh, unreachable = await (
+                _await_model(bundle, observer, say) if wait else _summaries(observer, wait, say)
+            )
             _check_one_model(fresh, unreachable, has_waited=wait)
-        write_atomically(out.plan_path, msgspec.json.encode(plan))
-        summaries = _renewed({name: kept for name, kept in out.summaries().items() if kept.site.model_digest}, fresh)
-        write_atomically(out.summaries_path, msgspec.json.encode(summaries))
-        with closing(SqliteDisk(out.download_path)) as disk:
-
-            def downloader(what: str, pieces: int) -> Downloader:
-                return Downloader(observer, disk, progress(what, pieces))
-
-            manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
+            summaries = _keep(plan, out, fresh)
+            try:
+                with _downloading(observer, out, progress) as downloader:
+                    manifest = await _fetch_model(bundle, out, fresh, downloader)
+            except _CutOff as where:
+                stops[str(where)] += 1
+                if not wait or stops[str(where)] == TRIES_FROM_ONE_PLACE:
+                    raise
+                say("The download was cut off. Trying again.")
+                await asyncio.sleep(stops[str(where)] * plan.link.patience_s)
+        with _downloading(observer, out, progress) as downloader:
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
-        if wait and manifest.stage == "final":  # last, since the sites that serve the model may leave meanwhile
+        if wait:  # last, since the sites that serve the model may leave meanwhile
             fresh = await _ask_again(
                 observer, fresh, lambda each: each.score or each.evidence, len(fresh), "the scores", say
             )
@@ -106,6 +111,42 @@ async def fetch(
     if manifest.stage == "final":  # until then, the finished sum is kept for the final model
         shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
+
+
+async def _summaries(observer: Caller, wait: bool, say: Say) -> Answers:
+    fresh, unreachable = await observer.inspect(SUMMARY, range(len(observer.plan.sites)))
+    if wait:
+        most = len(fresh) // 2 + 1
+        fresh = await _ask_again(observer, fresh, lambda each: each.site.model_digest, most, "the final model", say)
+    return fresh, unreachable
+
+
+async def _await_model(bundle: Bundle, observer: Caller, say: Say) -> Answers:
+    """Summaries of which one has the final model, unless the run has ended with none."""
+    while True:
+        ended = await await_merge(bundle, observer, say)
+        fresh, unreachable = await _summaries(observer, True, say)
+        if any(each.site.model_digest for each in fresh.values()):
+            return fresh, unreachable
+        has_average = any(each.site.average_digest for each in fresh.values())
+        if not has_average and ended in fresh and fresh[ended].site.outcome == "excluded":
+            return fresh, unreachable
+        await asyncio.sleep(bundle.plan.link.patience_s)  # that site has gone or restarted, or our link has dropped
+
+
+def _keep(plan: Plan, out: FetchedFolder, fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
+    write_atomically(out.plan_path, msgspec.json.encode(plan))
+    summaries = _renewed({name: kept for name, kept in out.summaries().items() if kept.site.model_digest}, fresh)
+    write_atomically(out.summaries_path, msgspec.json.encode(summaries))
+    return summaries
+
+
+@contextmanager
+def _downloading(
+    observer: Caller, out: FetchedFolder, progress: Progress
+) -> Iterator[Callable[[str, int], Downloader]]:
+    with closing(SqliteDisk(out.download_path)) as disk:
+        yield lambda what, pieces: Downloader(observer, disk, progress(what, pieces))
 
 
 def _renewed(kept: dict[str, Snapshot], fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
@@ -136,35 +177,6 @@ def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
     models = {path: open_model(path, plan)[1] for path in (out.final_path, out.average_path) if path.exists()}
     final = models.get(out.final_path)
     return final.manifest if final and final.manifest.stage == "final" and all(models.values()) else None
-
-
-async def _await_merge(bundle: Bundle, observer: Caller) -> None:
-    """From the cutoff on, asks one site at a time, ever less often. Past the deadline, gives up if all are gone."""
-    plan, everyone = observer.plan, range(len(observer.plan.sites))
-
-    async def has_finished(site: int) -> bool | None:
-        with suppress(Unreachable):
-            return (await observer.ask(site, Hello(Standing()), Standing)).sealed
-        return None
-
-    look_at_s = plan.start_unix_s
-    while (left_s := plan.start_unix_s + ordered_cutoff_s(bundle) - time.time()) > 0:
-        if time.time() >= look_at_s:  # the order may have come from another copy of this bundle
-            for site in random.sample(everyone, min(EARLY_TRIES, len(everyone))):
-                if answer := await has_finished(site):
-                    return
-                if answer is not None:
-                    break
-            look_at_s = time.time() + max(plan.merge.linger_s / 8, plan.cutoff_s / MOST_EARLY_LOOKS)
-        await asyncio.sleep(min(left_s, ORDER_POLL_S))
-    pause_s, longest_s = max(1.0, plan.merge.store_s / 4), max(1.0, plan.merge.linger_s / 8)
-    while not (answer := await has_finished(random.choice(everyone))):
-        if answer is None and time.time() > plan.start_unix_s + plan.duration_s:
-            answers = await asyncio.gather(*map(has_finished, everyone))
-            if True in answers or False not in answers:
-                return
-        await asyncio.sleep(min(pause_s, longest_s))
-        pause_s *= 1.2
 
 
 async def _ask_again(
@@ -206,7 +218,7 @@ async def _fetch_model(
         pieces = range(first, first + count)
         held = await downloader(what, count).get(series, pieces, total_bytes // max(1, count), sources)
         if len(held) < count:
-            raise RunFailed(
+            raise _CutOff(
                 f"the sites served only {len(held)} of the {count} pieces of {what}. They may be cut off, out of "
                 "budget, or restarted without most of their cell. Fetch again later to go on from here"
             )
@@ -255,10 +267,7 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
         raise RunFailed(f"a promise is broken: {' and '.join(digests.values())} hold different final models")
     if not snapshots:
         name, reason = next(iter(unreachable.items()))
-        raise RunFailed(
-            f"no site answered ({name}: {reason}). If they have finished and stopped lingering, "
-            "start `skerry node` again on some of them, and they serve the result again"
-        )
+        raise RunFailed(f"no site answered ({name}: {reason}). {IF_ALL_LEFT}")
     if not digests and not any(snapshot.site.average_digest for snapshot in snapshots.values()):
         if has_waited:  # the merge has ended
             raise RunFailed(f"none of the {len(snapshots)} sites that answered has a model; `skerry status` says why")

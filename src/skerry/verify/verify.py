@@ -42,7 +42,15 @@ def verify(path: Path) -> Verdict:
         of_bundle, path = [_check_site_model(Bundle.open(path.parent))], path.parent
     check, model = open_model(_newest_model(path, "Give a model file, or the folder of `local` or `fetch`"), None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
-    return _verdict("model", [*of_bundle, check, average], model)
+    return _verdict("model", [*of_bundle, check, average, *(_unfinished(model) if path.is_dir() else ())], model)
+
+
+def _unfinished(model: Model | None) -> list[Check]:
+    """A folder stands for its run. An average can be checked alone by naming its file."""
+    problem = (
+        "this folder holds only the average, from before the run's end. `skerry fetch --wait` brings the final model"
+    )
+    return [judged(4, "finished", [problem], "")] if model and model.manifest.stage == "average" else []
 
 
 def _check_site_model(bundle: Bundle) -> Check:
@@ -139,7 +147,7 @@ def _verify_fetched(folder: FetchedFolder) -> Verdict:
     check, model = open_model(_newest_model(folder.path, "Run `skerry fetch` again once a site has finished"), plan)
     if model is None:
         return _verdict("fetched", [check], None)
-    checks = [check]
+    checks = [check, *_unfinished(model)]
     if average := check_correction(checks, plan, model, folder.average_path, lambda _: folder.correction()):
         checks.append(_check_audit(folder, plan, average))
     checks += promises.from_reports(plan, model.manifest, [snapshot.site for snapshot in snapshots.values()])
