@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
-from skerry.daemon.inspection import PULSE, read_answer
+from skerry.daemon.inspection import PULSE, read_answer, readable
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
@@ -43,7 +43,6 @@ class Caller:
         patience_s = self.plan.link.patience_s + hold_s
         try:
             answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
-            return msgspec.msgpack.decode(answer, type=form)
         except Unreachable as error:
             reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
             if self._purpose is Purpose.OBSERVER and isinstance(error, Replaced):  # asking on would not help
@@ -53,8 +52,8 @@ class Caller:
             elif self._purpose is Purpose.OBSERVER and reason in ("no reply", os.strerror(errno.ETIMEDOUT)):
                 reason = "no reply: it is down or cut off, or has sent the observer all that the plan allows for now"
             raise Unreachable(reason) from None
-        except msgspec.DecodeError:
-            raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
+        with readable():
+            return msgspec.msgpack.decode(answer, type=form)
 
     async def ask_among_many(self, site: int, question: Inspect, retry_until: float = math.inf) -> bytes:
         """Handshakes that all began together would all end late, so only a few begin at a time."""

@@ -2,14 +2,19 @@
 
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from importlib.metadata import version
 
 import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import Snapshot
+from skerry.daemon.traits import Traits
+from skerry.formats.deflated import inflate
 from skerry.formats.messages import Inspect
+from skerry.formats.withheld import Withheld
+from skerry.net.transport import Unreachable
 
 STATUS = Inspect("status")  # asked again and again, so kept small
 SUMMARY = Inspect("summary")  # asked once, at the end
@@ -50,4 +55,19 @@ def answer_inspection(
 
 
 def read_answer(answer: bytes) -> Snapshot:
-    return msgspec.msgpack.decode(zlib.decompress(answer), type=Snapshot)
+    """Tries the parts that stay encoded too, or they would fail later, when all sites' are read together."""
+    with readable():
+        snapshot = msgspec.msgpack.decode(inflate(answer), type=Snapshot)
+        for part, form in (snapshot.traits, Traits), (snapshot.withheld, Withheld):
+            if part:
+                msgspec.msgpack.decode(part, type=form)
+        return snapshot
+
+
+@contextmanager
+def readable() -> Iterator[None]:
+    """A site whose answer cannot be decoded counts as one that gave none."""
+    try:
+        yield
+    except (msgspec.DecodeError, UnicodeDecodeError, zlib.error):
+        raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from skerry.formats import evidence, intervals
+from skerry.formats.deflated import inflate
 from skerry.formats.evidence import Counts, Evidence, Packed
 from skerry.formats.reporting import LEAST_CLASS_ROWS, short, worst_first
 from skerry.formats.scorecard import RECALL, Bounds, Figure, Line, Scorecard, Suspect, Unjudged
@@ -55,7 +56,7 @@ def _read(report: bytes) -> Evidence | None:
     with suppress(msgspec.DecodeError, UnicodeDecodeError, zlib.error):
         told = msgspec.msgpack.decode(report, type=Evidence)
         sizes = [4 * each.classes * (evidence.SUMS + 2 * len(evidence.MODELS) * each.bins) for each in told.counts]
-        return told if sizes == [len(zlib.decompress(each.planes)) for each in told.counts] else None
+        return told if sizes == [len(inflate(each.planes)) for each in told.counts] else None
     return None
 
 

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.formats.deflated import inflate
 from skerry.formats.plan import Plan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import Line
@@ -72,7 +73,7 @@ class Counts:
 
     @staticmethod
     def unpacked(packed: Packed) -> "Counts":
-        planes = np.frombuffer(zlib.decompress(packed.planes), np.uint8).reshape(4, -1)
+        planes = np.frombuffer(inflate(packed.planes), np.uint8).reshape(4, -1)
         sums, ranks = np.split(np.stack([*planes], 1).view("<f4").ravel().astype(float), [SUMS * packed.classes])
         ranks = ranks.reshape(len(MODELS), 2, packed.bins, packed.classes).swapaxes(-1, -2)
         return Counts(sums.reshape(SUMS, -1), ranks, packed.has_parent)

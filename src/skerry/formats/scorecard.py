@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.formats.deflated import inflate
 from skerry.formats.score import Metric
 
 FEW = 5  # lines or names that are always kept
@@ -140,7 +141,7 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @staticmethod
     def unpacked(packed: bytes) -> "Scorecard | None":
-        return msgspec.json.decode(zlib.decompress(packed), type=Scorecard) if packed else None
+        return msgspec.json.decode(inflate(packed), type=Scorecard) if packed else None
 
 
 class SiteScore(Struct, frozen=True):

@@ -22,7 +22,7 @@ import msgspec
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling
 from skerry.daemon.doctor_usage import DoctorUsage
-from skerry.daemon.inspection import PULSE, Pulse, pulse, torch_version
+from skerry.daemon.inspection import PULSE, Pulse, pulse, readable, torch_version
 from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import Bundle
@@ -141,7 +141,8 @@ class _Probe:
         while True:
             self._called[peer].clear()
             try:
-                theirs = msgspec.msgpack.decode(await caller.ask_among_many(peer, PULSE), type=Pulse)
+                with readable():
+                    theirs = msgspec.msgpack.decode(await caller.ask_among_many(peer, PULSE), type=Pulse)
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 return _Reply(time.time() - theirs.unix_s, {"skerry": theirs.version, "PyTorch": theirs.torch_version})
