@@ -9,6 +9,7 @@ The archive holds one small run of five sites, copied at these moments:
     finished/   after the end, with the fetched folder in result/
 
 Its features are in raw units. 0.3.0 aligned before the commit, so its aligning/ is before merge/, with four sites.
+An archive named RELEASE-whole.tar.xz has eight sites that make whole passes, at the last two of these moments.
 """
 
 import json
@@ -23,6 +24,7 @@ import time
 from pathlib import Path
 
 SITES = ("north", "east", "south", "centre", "west")
+SITES_OF_TWO_CELLS = (*SITES, "near", "far", "deep")
 SKERRY = (sys.executable, "-m", "skerry")
 
 FLEET = """
@@ -59,10 +61,12 @@ SMALL_MODEL = "nn.Linear(FEATURES, 64), nn.BatchNorm1d(64), nn.ReLU(), nn.Linear
 FEATURES = "centres[labels] + torch.randn(count, FEATURES, generator=random)"
 
 
-def write_project():
+def write_project(is_whole):
     subprocess.run([*SKERRY, "init", "."], check=True)
-    Path("fleet.toml").write_text(FLEET)
-    rows = (f"{name},127.0.0.1:{17401 + index}\n" for index, name in enumerate(SITES))
+    whole = FLEET.replace("[merge]", '[merge]\nturns = "whole"\ncell_size = 4').replace("steps = 1024", "steps = 2")
+    Path("fleet.toml").write_text(whole if is_whole else FLEET)
+    names = SITES_OF_TWO_CELLS if is_whole else SITES
+    rows = (f"{name},127.0.0.1:{17401 + index}\n" for index, name in enumerate(names))
     Path("sites.csv").write_text("name,address\n" + "".join(rows))
     task = Path("task.py").read_text().replace(WIDE_MODEL, SMALL_MODEL)
     Path("task.py").write_text(task.replace(FEATURES, f"100 + 20 * ({FEATURES})"))
@@ -90,7 +94,7 @@ def keep(moment):
     shutil.copytree(".", Path("..", moment), ignore=shutil.ignore_patterns("*.sock", "__pycache__"))
 
 
-def run():
+def begin():
     nodes = start(*SITES)
     wait_for(lambda status: status["trainer"]["steps"] > 500, SITES)
     stop(nodes[:1], kill=True)
@@ -102,13 +106,15 @@ def run():
     stop(nodes, kill=True)
     keep("merge")
 
-    nodes = start(*SITES)
-    wait_for(lambda status: (status["site"].get("align") or {}).get("passes", 0) > 10, SITES[:1])
+
+def finish(names):
+    nodes = start(*names)
+    wait_for(lambda status: (status["site"].get("align") or {}).get("passes", 0) > 10, names[:1])
     stop(nodes, kill=True)
     keep("aligning")
 
-    nodes = start(*SITES)
-    wait_for(lambda status: status["score"], SITES)
+    nodes = start(*names)
+    wait_for(lambda status: status["score"], names)
     subprocess.run([*SKERRY, "fetch", "bundles/observer", "--out", "result", "--audit", "2"], check=True)
     stop(nodes, kill=False)
     keep("finished")
@@ -118,11 +124,13 @@ def main(archive):
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "live").mkdir()
         os.chdir(Path(folder, "live"))
-        write_project()
-        run()
+        write_project(is_whole := "-whole" in archive.name)
+        if not is_whole:
+            begin()
+        finish(SITES_OF_TWO_CELLS if is_whole else SITES)
         os.chdir(folder)
         with tarfile.open(archive, "w:xz", preset=9) as tar:
-            for moment in ("training", "merge", "aligning", "finished"):
+            for moment in ("training", "merge", "aligning", "finished")[2 * is_whole :]:
                 tar.add(moment)
 
 

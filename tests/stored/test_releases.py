@@ -25,11 +25,11 @@ from skerry.tensors.scales import fold
 from skerry.trainer.jobs import run_job
 from tests.daemon.test_own_disk import learner_of
 from tests.ops.projects import skerry, skerry_json
-from tests.stored.make import SITES
+from tests.stored.make import SITES, SITES_OF_TWO_CELLS
 from tests.trainer.sites import FORKS, RealSite, free_ports
 
 
-@pytest.fixture(params=["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.fixture(params=["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def stored(request, tmp_path):
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # Python 3.11.2 has no filters
@@ -46,11 +46,11 @@ def resume():
     """Starts a project's sites in their old bundles, on free ports, with clocks that say when the last one stopped."""
     sites = []
 
-    def start(project):
-        addresses = [("127.0.0.1", port) for port in free_ports(len(SITES))]
+    def start(project, names=SITES):
+        addresses = [("127.0.0.1", port) for port in free_ports(len(names))]
         for path in project.glob("bundles/**/bundle.json"):
             path.write_text(json.dumps(json.loads(path.read_text()) | {"addresses": addresses, "metrics": None}))
-        sites.extend(RealSite(Bundle.open(project / "bundles/sites" / name)) for name in SITES)
+        sites.extend(RealSite(Bundle.open(project / "bundles/sites" / name)) for name in names)
         warm_up = FORKS.Process()
         warm_up.start()
         warm_up.join()
@@ -140,7 +140,7 @@ def test_a_run_stopped_in_aligning_averages_its_own_models_and_aligns_again(stor
     assert not final.cut_short and all(site.status.site.align.passes for site in sites)
 
 
-@pytest.mark.parametrize("stored", ["0.4.0", "0.5.0", "0.6.0", "0.7.0"], indirect=True)
+@pytest.mark.parametrize("stored", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"], indirect=True)
 def test_a_run_stopped_in_the_turns_keeps_its_average_and_seals(stored, resume):
     project = stored / "aligning"
     before = (project / "bundles/sites/north/average.safetensors").read_bytes()
@@ -149,6 +149,19 @@ def test_a_run_stopped_in_the_turns_keeps_its_average_and_seals(stored, resume):
     assert (project / "fetched now/average.safetensors").read_bytes() == before
     final = read_manifest(project / "fetched now/final.safetensors")
     assert not final.cut_short and final.withheld.final > 85
+
+
+@pytest.mark.parametrize("stored", ["0.8.0-whole"], indirect=True)
+def test_a_run_stopped_in_whole_passes_goes_on_from_them_and_seals(stored, resume):
+    project = stored / "aligning"
+    before = (project / "bundles/sites/north/average.safetensors").read_bytes()
+    assert fetch_and_verify(project, resume(project, SITES_OF_TWO_CELLS)).keys() == set(SITES_OF_TWO_CELLS)
+    assert (project / "fetched now/average.safetensors").read_bytes() == before
+    final, twin = (
+        read_manifest(each / "final.safetensors") for each in (project / "fetched now", stored / "finished/result")
+    )
+    assert not final.cut_short and final.withheld.final > twin.withheld.final - 2 > final.withheld.average
+    assert statuses(skerry_json("verify", stored / "finished/result"))["average"] == "passed"
 
 
 def test_an_edited_plan_loses_its_digest_and_a_translated_one_keeps_it(stored):
