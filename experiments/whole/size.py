@@ -2,17 +2,15 @@
 
     python -m experiments.whole.size FOLDER "width=512 rows=512" "width=512 rows=512 rate=0.03"
 
-A copy of the step, with the shipped factors if `up` is set, and plainly rounded views if `down` is. FOLDER keeps the
-rows. journal/size.md has past runs.
+A copy of the step, with factors if `up` is set, what they leave rounded if `rest` is, and rounded views if `down` is.
+FOLDER keeps the rows. journal/size.md has past runs.
 """
 
 import math
 import multiprocessing
 import os
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -20,16 +18,17 @@ import numpy as np
 import torch
 from torch.nn import functional as F
 
+from experiments.whole import batched_coders
+from experiments.whole.batched_coders import blocks, joined
 from skerry.tasks.loading import FleetInfo, SiteInfo
-from skerry.whole.factors import Factors
 from skerry.workloads import gearbox
 from skerry.workloads.workload import data_hooks
 
 OPTIONS = {"width": 256, "rows": 128, "passes": 1000, "side": 512, "rate": 0.06, "decay": 8.0, "momentum": 0.92}
 OPTIONS |= {"end": 0.25, "vector": 0.01, "power": 1.0, "stem": 1.0, "seed": 1}
-OPTIONS |= {"up": 0.0, "up_side": 512, "kept": 0.85, "rest": 0.0, "down": 0.0}  # 0 rounds nothing
+OPTIONS |= {"up": 0.0, "up_side": 0, "kept": 0.85, "rest": 0.0, "down": 0.0}  # 0 rounds nothing
+OPTIONS |= {"bits": 2.8, "scaled": 0.0}
 SITES, MEMBERS = 600, 30
-ADDING = threading.Lock()
 
 
 def hooks(width):
@@ -54,45 +53,45 @@ def rows_file(folder, run):
     return path
 
 
-def blocks(matrix, side):
-    down, across = (math.ceil(each / side) for each in matrix.shape)
-    return matrix.unflatten(1, (across, -1)).unflatten(0, (down, -1)).transpose(1, 2)
-
-
 def rounded(values, grid):
     spacing = grid * float(values.norm()) / math.sqrt(values.numel()) + 1e-30
     return F.softshrink(values / spacing, 0.2).round_().mul_(spacing)
 
 
-def sent(gradient, left_out, run):
-    wanted, received = gradient.add_(left_out), torch.empty_like(gradient)
-    for row, places in zip(blocks(wanted, run.up_side), blocks(received, run.up_side), strict=True):
-        for block, place in zip(row, places, strict=True):
-            rank = math.ceil(run.up * block.numel() / sum(block.shape) / 2.8 - 0.3)
-            place.copy_(torch.from_numpy(Factors.of(block.numpy(), rank, 2.8, 0.8).values()))
+def sent(wanted, run):
+    """What the owners read of all members' gradients for one matrix, and its bits."""
+    cut = blocks(wanted, run.up_side or run.side)
+    received, bits = torch.zeros_like(cut), 0
+    if run.up:
+        rank = math.ceil(run.up * math.prod(cut.shape[-2:]) / sum(cut.shape[-2:]) / run.bits - 0.3)
+        received, bits = batched_coders.factors(cut, max(1, rank), run.bits)
     if run.rest:
-        received += rounded(wanted - received, run.rest)
-    left_out.copy_(wanted.sub_(received).mul_(run.kept))
-    return received
+        rest, more = batched_coders.rounded(cut - received, run.rest, scaled=run.scaled)
+        received, bits = received + rest, bits + more
+    return joined(received), bits
 
 
-def add_member(model, x, y, left_out, run):
-    with torch.autocast("cpu", torch.bfloat16):
-        loss = F.cross_entropy(model(x).float(), y)
-    parameters = list(model.parameters())
-    for each, gradient in zip(parameters, torch.autograd.grad(loss, parameters), strict=True):
+def add_members(model, batches, left_out, run):
+    """Leaves their total in `.grad`. Returns the bits for a weight of the coded matrices."""
+    parameters, gradients, bits, values = list(model.parameters()), [], 0, 0
+    for x, y in batches:
+        with torch.autocast(x.device.type, torch.bfloat16, x.is_cuda):
+            loss = F.cross_entropy(model(x.float()).float(), y)
+        gradients.append(torch.autograd.grad(loss, parameters))
+    for each, own in zip(parameters, zip(*gradients, strict=True), strict=True):
+        received = wanted = torch.stack(own)
         if each.ndim == 2 and min(each.shape) > gearbox.FAULTS:
-            if each not in left_out:
-                left_out[each] = torch.zeros_like(gradient, dtype=torch.bfloat16)
-            gradient = sent(gradient, left_out[each], run)
-        with ADDING:
-            each.grad = gradient if each.grad is None else each.grad.add_(gradient)
+            received, more = sent(wanted.add_(left_out.get(each, 0)), run)
+            left_out[each] = wanted.sub_(received).mul_(run.kept).bfloat16()
+            bits, values = bits + more, values + wanted.numel()
+        each.grad = received.sum(0)
+    return float(bits / values)
 
 
 def direction(matrix, side):
     x = blocks(matrix, side)
     x = x.mT if (is_tall := x.shape[2] > x.shape[3]) else x
-    x = F.normalize(x, dim=(2, 3)).bfloat16()
+    x = F.normalize(x, dim=(2, 3))
     for _ in range(5):
         gram = x @ x.mT
         x = 3.4445 * x + (-4.775 * gram + 2.0315 * gram @ gram) @ x
@@ -111,7 +110,7 @@ def train(path, run, device):
     momenta = [torch.zeros_like(each) for each in matrices]
     adam = torch.optim.Adam([each for each in model.parameters() if each.ndim == 1], betas=(run.momentum, 0.95))
     views = [[each.data.clone() for each in matrices[1:-1] if run.down] for _ in range(SITES // MEMBERS)]
-    left_out, threads = [{} for _ in range(SITES)], ThreadPoolExecutor(len(os.sched_getaffinity(0)))
+    left_out, bits = [{} for _ in range(SITES // MEMBERS)], 0.0
     for visit in range(run.passes):
         lap, cell = divmod(visit, SITES // MEMBERS)
         sites, progress = slice(cell, SITES, SITES // MEMBERS), (visit + 0.5) / run.passes
@@ -120,13 +119,12 @@ def train(path, run, device):
         for each, view in zip(matrices[1:-1], views[cell], strict=False):
             view *= (view * each.data).sum() / view.square().sum()
             each.data = view.add_(rounded(each.data - view, run.down))
-        if run.up:
-            members = zip(drawn, left_out[sites], strict=True)
-            list(threads.map(lambda each: add_member(model, x[each[0]], y[each[0]], each[1], run), members))
+        if run.up or run.rest:
+            bits += add_members(model, ((x[at], y[at]) for at in drawn), left_out[cell], run) / run.passes
         else:
-            with torch.autocast(device, torch.bfloat16):
+            with torch.autocast(device, torch.bfloat16, x.is_cuda):
                 for at in drawn.flatten().split(4096 if device == "cpu" else 1 << 17):
-                    F.cross_entropy(model(x[at]).float(), y[at], reduction="sum").backward()
+                    F.cross_entropy(model(x[at].float()).float(), y[at], reduction="sum").backward()
         for each, weights in zip(matrices, exact, strict=True):
             each.data = weights
         pace = min(1, progress / 0.03, ((1 - progress) / 0.9) ** run.power)
@@ -141,7 +139,7 @@ def train(path, run, device):
             model.zero_grad()
             if (visit + 1) % (run.passes // 5) == 0:
                 scores.append(100 * float((model(held_x).argmax(1) == held_y).float().mean()))
-    return scores
+    return scores, bits
 
 
 if __name__ == "__main__":
@@ -151,5 +149,6 @@ if __name__ == "__main__":
         given = {name: type(OPTIONS[name])(value) for name, value in (each.split("=") for each in text.split())}
         runs[text] = rows_file(sys.argv[1], run := SimpleNamespace(**OPTIONS | given)), run
     for text, each in runs.items():
-        began, found = time.time(), train(*each, "cuda" if torch.cuda.is_available() else "cpu")
-        print(text, "=>", *(f"{score:.2f}" for score in found), f"| {time.time() - began:.0f} s", flush=True)
+        began, (found, bits) = time.time(), train(*each, "cuda" if torch.cuda.is_available() else "cpu")
+        scores = " ".join(f"{score:.2f}" for score in found)
+        print(f"{text} => {scores} | {bits:.2f} bits up | {time.time() - began:.0f} s", flush=True)
