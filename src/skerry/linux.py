@@ -13,6 +13,7 @@ from typing import IO
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK, _PR_SET_CHILD_SUBREAPER, _PR_CAP_AMBIENT = 1, 29, 36, 47
 _PR_CAP_AMBIENT_LOWER, _CAP_NET_ADMIN = 3, 12
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MFD_CLOEXEC = 1
 _CGROUP = Path("/sys/fs/cgroup")
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -94,6 +95,13 @@ def try_lock(file: IO[str] | IO[bytes] | int, kind: int) -> bool:
     return False
 
 
+def memory_file() -> IO[bytes]:
+    """A file that needs no disk. A Python that was built against an old C library has no `os.memfd_create`."""
+    if (descriptor := _libc.memfd_create(b"skerry", _MFD_CLOEXEC)) < 0:
+        raise _error("memfd_create")
+    return os.fdopen(descriptor, "w+b")
+
+
 def share_one_heap() -> None:
     """Let threads reuse each other's freed memory. Call it before any is started."""
     _libc.mallopt(_M_ARENA_MAX, 1)
@@ -111,5 +119,9 @@ def release_freed_memory() -> None:
 
 def call(name: str, *arguments: int) -> None:
     if getattr(_libc, name)(*map(ctypes.c_ulong, arguments)) != 0:
-        number = ctypes.get_errno()
-        raise OSError(number, f"{name}: {os.strerror(number)}")
+        raise _error(name)
+
+
+def _error(name: str) -> OSError:
+    number = ctypes.get_errno()
+    return OSError(number, f"{name}: {os.strerror(number)}")

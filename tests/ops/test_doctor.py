@@ -193,3 +193,22 @@ def test_an_overdue_run_is_not_given_up_for_a_wrong_clock(project, monkeypatch):
     overdue_s = time.time() + 30 * 86400
     monkeypatch.setattr(time, "time", lambda: overdue_s)
     assert "An overdue run goes on" in failures(project.site("north"))["clock"]
+
+
+def test_a_python_without_memfd_create_can_start_a_trainer(project, monkeypatch):
+    project.provision()
+    monkeypatch.delattr("os.memfd_create", raising=False)
+    assert "start a trainer" in skerry("doctor", project.site("north"), "--wait", "0 s", "--json")
+
+
+@pytest.mark.parametrize("fault", ["python", "library", "owner"])
+def test_what_would_stop_the_node(project, monkeypatch, fault):
+    project.provision()
+    (lock := project.site("north") / "lock").touch()
+    if fault == "python":
+        monkeypatch.setattr("sys.executable", shutil.which("false"))
+    elif fault == "library":
+        monkeypatch.setitem(sys.modules, "skerry.daemon.supervisor", None)
+    else:
+        monkeypatch.setattr("os.access", lambda path, *_, **__: path != lock)
+    assert failures(project.site("north")).keys() == {"node"}

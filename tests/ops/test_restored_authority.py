@@ -1,6 +1,9 @@
-"""A backup of the authority does not know of the keys that were retired after it was made."""
+"""A backup of the authority does not know of the runs, or the retired keys, that came after it."""
 
 import shutil
+import time
+
+import pytest
 
 from tests.ops.projects import skerry
 from tests.ops.test_pinning import start_node
@@ -40,3 +43,31 @@ def test_a_retired_observer_is_told_so_by_each_command(project, tmp_path):
     start_node(project, project.site("west"))
     for command in (["status"], ["finish"], ["fetch", "--out", tmp_path / "result"]):
         assert "retired" in skerry(*command, old, status=2)
+
+
+@pytest.mark.parametrize(
+    ("table", "line"),
+    [
+        ("training", "least_rows = 1500"),
+        ("training", "personalise = true"),
+        ("training", 'withhold = "rows"'),
+        ("merge", "align = false"),
+        ("merge", 'precision = "3 bits"'),
+    ],
+)
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_an_edit_after_a_restore_gives_a_new_plan_or_is_refused(project, monkeypatch, table, line, has_begun):
+    project.provision()
+    plan = project.bundle("north").plan
+    shutil.rmtree(project.folder / "authority/runs")
+    project.add(table, line)
+    if has_begun:
+        monkeypatch.setattr("time.time", lambda now=time.time: now() + 3610)
+        assert f"{table}.{line.split()[0]}" in project.provision(status=2)
+        return
+    project.provision()
+    assert project.bundle("north").plan != plan
+    shutil.rmtree(project.folder / "authority/runs")
+    project.fleet.write_text(project.fleet.read_text().replace(f"\n{line}\n", "\n"))
+    project.provision()
+    assert project.bundle("north").plan == plan

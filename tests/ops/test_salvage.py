@@ -136,6 +136,7 @@ def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):
     for name in ("second", "third", "fourth", "fifth", "sixth"):
         project.set(name=name, init_from="average.safetensors")
         project.provision()
+        (project.site("north") / "parent.safetensors").unlink()  # since this average has no manifest
         with (bundle := project.bundle("north")).occupy():
             bundle.events_path.touch()
     Path(ashore).unlink()

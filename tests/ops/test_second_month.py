@@ -35,6 +35,8 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     assert "Raise the budget" not in skerry("plan", project.fleet)
     assert "These start anew: the end of 0.weight ([256, 33]" in caplog.text and "4.bias ([7]" in caplog.text
     schedule(project, "february", startup_s)
+    assert {path.parent.name for path in project.out.rglob("parent.safetensors")} == {"new", "away"}
+    (project.site("new") / "parent.safetensors").unlink()  # so that its neighbours must send it
     out_of_reach = result.rename(project.folder / "out of the sites' reach")
     running = ("north", "east", "south", "new")
     run_to_the_end(project, running)

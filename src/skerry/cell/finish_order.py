@@ -21,7 +21,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.fleet.cells import majority
-from skerry.formats.messages import OBSERVERS, Finish, FinishReply, Order
+from skerry.formats.messages import OBSERVERS, Finish, FinishReply, Order, Readiness
 from skerry.net.transport import Refusal
 from skerry.storage.disk import Disk
 from skerry.waiting import until
@@ -39,6 +39,7 @@ class FinishOrder:
         self._tellers: dict[Order, set[int]] = {}  # of orders by a retired key
         self._is_for_this_run: Callable[[Order], bool] = lambda _: False
         self.quick = asyncio.Event()
+        self.readiness: Callable[[], Readiness] = lambda: "ready"
 
     async def open(self, is_for_this_run: Callable[[Order], bool]) -> None:
         """An order that was taken stands, even if its key has been retired since."""
@@ -65,7 +66,7 @@ class FinishOrder:
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
         down = (member for member in self._context.members if not self._context.peers.is_up(member))
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
-        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited)
+        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness())
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""

@@ -132,11 +132,14 @@ class Daemon:
         )
         site = Site(plan, index, host)
         self.site: Site = site
+        site.order.readiness = lambda: self.trainer.status.readiness if self.trainer.status.steps else "untrained"
         self.site_model: SiteModel | None = None
         self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
-        self.parent = ParentModel(bundle, site.peers, site.account, host.random, self.trainer.record_failure)
+        self.parent = ParentModel(
+            bundle, site.peers, site.account, host.random, self.trainer.record_failure, site.finished
+        )
         site.route(PullParent, self.parent.answer)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()
@@ -212,7 +215,7 @@ class Daemon:
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self.site.account, peer)
         if question == PULSE:
-            return pulse(self.site.recorded_bytes(peer))
+            return pulse(self.site.recorded_bytes(peer), bool(await asyncio.to_thread(self.bundle.find_parent)))
         ledger = self.site.account.ledger
 
         def spares(amount: int) -> bool:

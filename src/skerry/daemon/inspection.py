@@ -28,6 +28,7 @@ class Pulse(Struct, frozen=True, array_like=True):
     version: str
     torch_version: str
     asker_spent_bytes: int | None = None  # the most that the asking site may have sent, if a member of its cell answers
+    has_parent: bool = False  # a copy of the model that the run starts from
 
 
 def torch_version() -> str:
@@ -35,8 +36,8 @@ def torch_version() -> str:
     return version("torch").partition("+")[0]
 
 
-def pulse(asker_spent_bytes: int | None = None) -> bytes:
-    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes))
+def pulse(asker_spent_bytes: int | None = None, has_parent: bool = False) -> bytes:
+    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, has_parent))
 
 
 def answer_inspection(

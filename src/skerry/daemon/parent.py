@@ -2,12 +2,15 @@
 
 The site asks its neighbours in turn for one part each, so that no one budget pays for it all. A neighbour that is
 short of bytes sends a smaller part. What has arrived is on the site's disk, and a restart goes on from there.
+
+Only a whole copy can be passed on. So a neighbour that cannot pay for two downloads sees the first to its end.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import takewhile
 from random import Random
 
 from skerry.budget.meter import Meter, Purpose
@@ -18,10 +21,11 @@ from skerry.formats.messages import PullParent
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.net.peers import Peers
 from skerry.tensors.files import write_state
-from skerry.waiting import Backoff
+from skerry.waiting import Backoff, now
 
 FIRST_RETRY_S, RETRY_GROWTH = 1.0, 1.5
 LEAST_PART_BYTES = 8 << 10
+LONGEST_WAIT = 8  # for another site's download, in the link's patiences
 
 
 def lacks_parent(bundle: Bundle) -> bool:
@@ -43,11 +47,18 @@ def _take_over_from_stuck_run(bundle: Bundle) -> None:
 
 class ParentModel:
     def __init__(
-        self, bundle: Bundle, peers: Peers, meter: Meter, random: Random, on_problem: Callable[[str], None]
+        self,
+        bundle: Bundle,
+        peers: Peers,
+        meter: Meter,
+        random: Random,
+        on_problem: Callable[[str], None],
+        finished: asyncio.Event,
     ) -> None:
         self._bundle, self._peers, self._random, self._on_problem = bundle, peers, random, on_problem
-        self._meter, self._part_bytes = meter, bundle.plan.merge.batch_bytes
+        self._meter, self._part_bytes, self._finished = meter, bundle.plan.merge.batch_bytes, finished
         self._arriving = bundle.fetched_parent_path.with_suffix(".part")
+        self._promised: dict[int, tuple[int, float]] = {}  # by asker: the bytes that it lacked, and until when
         self.is_here = asyncio.Event()  # also set where the site needs none
 
     async def obtain(self, can_send: asyncio.Event) -> None:
@@ -68,30 +79,57 @@ class ParentModel:
             await retries.sleep()
         self.is_here.set()
 
-    async def answer(self, _: int, request: PullParent) -> bytes | None:
+    async def answer(self, peer: int, request: PullParent) -> bytes | float | None:
         """A part that is cut off is wasted, so it takes at most half of what the site can spare."""
-        plan, size = self._bundle.plan, self._part_bytes
-        while not self._meter.affords(round(2 * billed_bytes(plan, size)), Purpose.EARLIER_RUN, bulk=True):
+        if (file_bytes := await asyncio.to_thread(self._size)) is None:
+            return None
+        plan, size, left_bytes = self._bundle.plan, self._part_bytes, max(0, file_bytes - request.start)
+        self._promised = {asker: each for asker, each in self._promised.items() if each[1] > now()}
+        ahead = takewhile(lambda asker: asker != peer, self._promised)
+        ahead_bytes = sum(self._promised[asker][0] for asker in ahead)
+        rate_bytes_s = min(plan.sites[self._bundle.index].up_bytes_s, plan.sites[peer].down_bytes_s)
+        if ahead_bytes and not self._spares(ahead_bytes + 2 * size):
+            return min(ahead_bytes / rate_bytes_s, LONGEST_WAIT * plan.link.patience_s)
+        while not self._spares(2 * size):
             if (size := size // 2) < LEAST_PART_BYTES:
+                self._promised.pop(peer, None)
                 return None
+        self._promised[peer] = left_bytes, now() + min(size, left_bytes) / rate_bytes_s + plan.link.patience_s
         return await asyncio.to_thread(self._read, request.start, size)
+
+    def _spares(self, payload_bytes: int) -> bool:
+        """Until the run has ended, only out of gossip's bytes."""
+        purposes = [Purpose.EARLIER_RUN] + [Purpose.GOSSIP] * (not self._finished.is_set())
+        amount = round(billed_bytes(self._bundle.plan, payload_bytes))
+        return all(self._meter.affords(amount, purpose, bulk=True) for purpose in purposes)
 
     async def _download(self, digest: str) -> bool:
         """Whether the last part has arrived."""
         neighbours = Topology(self._bundle.plan.cells).neighbours(self._bundle.index)
-        holders = deque(self._random.sample(neighbours, len(neighbours)))
+        holders, busy = deque(self._random.sample(neighbours, len(neighbours))), dict[int, float]()
         with self._arriving.open("ab") as file:
             while holders:
                 peer, request = holders.popleft(), PullParent(file.tell())
-                part = await self._peers.try_ask(peer, request, bytes | None, Purpose.EARLIER_RUN)  # type: ignore[arg-type]
-                if part is not None:
+                part = await self._peers.try_ask(peer, request, bytes | float | None, Purpose.EARLIER_RUN)  # type: ignore[arg-type]
+                if isinstance(part, float):
+                    busy[peer] = part
+                elif part is not None:
                     await asyncio.to_thread(file.write, part)
                     file.flush()
                     may_be_last = len(part) < self._part_bytes
                     if not part or (may_be_last and await asyncio.to_thread(file_digest, self._arriving) == digest):
                         return True
                     holders.append(peer)
+                if busy and not holders:  # whoever is being served may then have a copy too
+                    await asyncio.sleep(FIRST_RETRY_S + min(busy.values()))
+                    holders, busy = deque(self._random.sample(neighbours, len(neighbours))), {}
         return False
+
+    def _size(self) -> int | None:
+        with suppress(OSError):
+            if path := self._bundle.find_parent():
+                return path.stat().st_size
+        return None
 
     def _read(self, start: int, size: int) -> bytes | None:
         with suppress(OSError):

@@ -42,9 +42,9 @@ class Router:
         self._context, self._voter, self._member, self._merge = context, voter, member, merge
         self._peers, self._order, self._sender = context.peers, order, merge.commit.copies.sender
         self._visits = merge.align and merge.align.visits
-        self._routes: dict[type, Callable[[int, Any], Awaitable[bytes | None]]] = {}
+        self._routes: dict[type, Callable[[int, Any], Awaitable[object]]] = {}
 
-    def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[bytes | None]]) -> None:
+    def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[object]]) -> None:
         self._routes[kind] = handler
 
     async def receive(self, peer: int, payload: bytes) -> Parcel:

@@ -52,7 +52,7 @@ class Site:
         self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
-        self._order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
+        self.order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
         self._merge = Merge(
             self._context,
             self._voter,
@@ -62,12 +62,12 @@ class Site:
             host.control_db,
             host.learner,
             host.offload,
-            self._order.quick,
+            self.order.quick,
         )
         self._commit = self._merge.commit
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._linger = Linger(self._context, host.control_db)
-        self._router = Router(self._context, self._voter, self._member, self._merge, self._order)
+        self._router = Router(self._context, self._voter, self._member, self._merge, self.order)
         self.align = self._merge.align
         self.route = self._router.route
         self.caught_up = self._member.caught_up
@@ -77,7 +77,7 @@ class Site:
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.account.open(), self._voter.open(), self._order.open(self._host.is_for_this_run))
+        await asyncio.gather(self.account.open(), self._voter.open(), self.order.open(self._host.is_for_this_run))
         await asyncio.gather(self._merge.open(), self._prepaid.open())
         self._host.emit("started")
         try:
@@ -128,7 +128,7 @@ class Site:
 
     async def _live(self) -> None:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
-        self._order.spread()
+        self.order.spread()
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())

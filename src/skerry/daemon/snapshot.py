@@ -10,6 +10,7 @@ from msgspec import Struct
 from skerry.daemon.traits import Traits, by_traits
 from skerry.formats.completing import completed, with_suspects
 from skerry.formats.manifest import Manifest
+from skerry.formats.messages import Readiness
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
@@ -57,6 +58,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     skipped_rows: int = 0  # that could not be read, or that hold or give NaN; each counts once
     skip_cause: str | None = None  # of the first
     data_notes: tuple[str, ...] = ()  # which rows and files `read_rows` left out
+    readiness: Readiness = "ready"  # once it has steps
 
     @property
     def skips(self) -> str | None:

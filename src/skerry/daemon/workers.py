@@ -16,7 +16,7 @@ from skerry import linux
 from skerry.fleet.bundle import Bundle
 
 # A loop of the user's own has withheld none of the task's rows, so it is scored in another way.
-Job = Literal["train", "score", "score_loop", "initial", "personalise"]
+Job = Literal["train", "score", "score_loop", "initial", "personalise", "start"]  # the last is a trial, for `doctor`
 JOBS_PROGRAM = "skerry.trainer"  # takes JOB BUNDLE PARENT_PID, and prints a `Failure` or null as JSON
 
 
@@ -35,7 +35,7 @@ async def in_process(job: Job, bundle: Bundle, on_start: Callable[[int], None] =
     """Cancelling this kills the child."""
     environment = {"OMP_WAIT_POLICY": "PASSIVE", **os.environ}  # paced steps leave gaps that threads would spin through
     linux.withhold_net_admin()  # the daemon needs it for its listener, but the task's code must not have it
-    with os.fdopen(os.memfd_create("verdict"), "w+b") as verdict:  # in memory, since the disk may be full
+    with linux.memory_file() as verdict:  # the disk may be full
         command = [sys.executable, "-P", "-m", JOBS_PROGRAM, job, str(bundle.path), str(os.getpid())]
         child = await asyncio.create_subprocess_exec(
             *command, stdin=asyncio.subprocess.DEVNULL, stdout=verdict, env=environment

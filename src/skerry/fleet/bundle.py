@@ -49,7 +49,7 @@ UNLISTED_DIR = "unlisted"  # takes what was found in TASK_DIR, but was not provi
 PARENT_FILE = "parent.safetensors"
 MODELS_KEPT = 3  # of earlier runs
 _COPY_AGAIN = "copy the bundle again"
-_LOCK_FILE = "lock"
+LOCK_FILE = "lock"
 _LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
 
 
@@ -98,6 +98,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     task_files: dict[str, str] | None = None  # each one's digest, by its path in TASK_DIR; None before version 3
     stuck: StuckPlace | None = None  # with `salvages`, from version 3 on
     target_range: TargetRange = None
+    other_files: dict[str, str] = {}  # the digests of those that an operator may edit, by their names
+    carries_parent: bool = False  # `provision` has put PARENT_FILE here
 
 
 class Bundle:
@@ -139,6 +141,8 @@ class Bundle:
 
     def check_task(self) -> None:
         """Comes before the task is imported. Only once, since a later bundle may be copied in while a trainer runs."""
+        if self.settings.task_files == {} and self.settings.task.startswith(f"{TASK_DIR}/") and not self.settings.stuck:
+            raise BadInput(f"{self.path} was provisioned without its task. Provision again, and {_COPY_AGAIN}")
         if self.settings.task_files and not self._has_checked_task:
             keep_only(self.path / TASK_DIR, self.settings.task_files, self.path / UNLISTED_DIR)
         self._has_checked_task = True
@@ -165,8 +169,7 @@ class Bundle:
             self.average_path,
             Path(parent.path),
         )
-        files = (place for place in places if place.is_file())
-        return next((file for file in files if _digest_at(file, file.stat().st_ctime_ns) == parent.digest), None)
+        return next((place for place in places if holds(place, parent.digest)), None)
 
     @property
     def salvaged_state_dir(self) -> Path | None:
@@ -192,7 +195,7 @@ class Bundle:
     @property
     def is_occupied(self) -> bool:
         """Whether a node is running in the folder."""
-        with suppress(FileNotFoundError), (self.path / _LOCK_FILE).open() as lock:
+        with suppress(FileNotFoundError), (self.path / LOCK_FILE).open() as lock:
             return not try_lock(lock, fcntl.LOCK_SH)
         return False
 
@@ -203,7 +206,7 @@ class Bundle:
         Whatever the process and its children write meanwhile is readable by its user alone.
         """
         deadline = time.monotonic() + _LOCK_PATIENCE_S
-        with _private_umask(), (self.path / _LOCK_FILE).open("w") as lock:
+        with _private_umask(), (self.path / LOCK_FILE).open("w") as lock:
             while not try_lock(lock, fcntl.LOCK_EX):
                 if time.monotonic() > deadline:
                     raise RunFailed(f"{self.path} is in use by another skerry node; stop that one first")
@@ -226,7 +229,13 @@ class Bundle:
 
     def _thin_out(self, kept_whole: set[str | None]) -> None:
         """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage."""
-        parent, older = self.find_parent(), (self.path / EARLIER_DIR).glob(f"*/{EVENTS_FILE}")
+
+        def may_be_parent(path: Path) -> bool:
+            return path == found or (
+                self.settings.parent is not None and holds(path, self.settings.parent.digest) is None
+            )
+
+        found, older = self.find_parent(), (self.path / EARLIER_DIR).glob(f"*/{EVENTS_FILE}")
         folders = [log.parent for log in sorted(older, key=lambda log: -log.stat().st_mtime)]
         for copy in filter(is_restored_copy, (self.path / EARLIER_DIR).glob("*")):  # it is no run, and ages none
             folders = [folder for folder in folders if folder != copy]
@@ -236,9 +245,9 @@ class Bundle:
                 with suppress(OSError):
                     (folder / STATE_DIR / ROWS_FILE).replace(folder / ROWS_FILE)
                 shutil.rmtree(folder / STATE_DIR, ignore_errors=True)
-                if folder / AVERAGE_FILE != parent:
+                if not may_be_parent(folder / AVERAGE_FILE):
                     (folder / AVERAGE_FILE).unlink(missing_ok=True)
-            if age >= MODELS_KEPT and folder / FINAL_FILE != parent:
+            if age >= MODELS_KEPT and not may_be_parent(folder / FINAL_FILE):
                 for name in (FINAL_FILE, SITE_MODEL_FILE, ROWS_FILE):
                     (folder / name).unlink(missing_ok=True)
 
@@ -258,6 +267,14 @@ def file_digest(path: Path) -> str:
         while block := file.read(1 << 20):
             digest.update(block)
     return digest.hexdigest()
+
+
+def holds(path: Path, digest: str) -> bool | None:
+    """Whether that is the file's digest. None if it cannot be read, as where a site has the operator's home too."""
+    try:
+        return path.is_file() and _digest_at(path, path.stat().st_ctime_ns) == digest
+    except OSError:
+        return None
 
 
 @lru_cache

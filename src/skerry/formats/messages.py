@@ -1,7 +1,7 @@
 """Every request that a site answers, and its answer. On the wire each is a MessagePack array."""
 
 from enum import IntEnum
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -214,7 +214,7 @@ MODEL = Inspect("model")  # the one question whose answer is bulk
 
 
 class PullParent(Message, frozen=True, tag=40):
-    """Asks for a part of the model that the run starts from. Answered with bytes, or with None."""
+    """Asks for a part of the model that the run starts from. Answered with bytes, the seconds to wait, or None."""
 
     start: Annotated[int, Meta(ge=0, lt=1 << 50)]
 
@@ -234,12 +234,16 @@ class Finish(Message, frozen=True, tag=22):
     order: Order | None
 
 
+Readiness = Literal["untrained", "unjudged", "ready"]  # to contribute; the second has raw readings and no verdict yet
+
+
 class FinishReply(Message, frozen=True):
     cutoff_s: float
     elapsed_s: float | None  # None until the site has its cell's clock
     aligning: bool = False  # it has the average, and not yet the final model
     quick: bool = False  # it has such an order
     awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
+    readiness: Readiness = "ready"
 
 
 class Survey(Message, frozen=True, tag=12):

@@ -12,6 +12,7 @@ from skerry.fleet.bundle import Bundle, ParentMissing
 from skerry.fleet.units import format_bytes
 from skerry.formats.plan import OBSERVER
 from skerry.ops.finding import Finding
+from skerry.ops.node_check import check_node
 from skerry.ops.probe import probing
 from skerry.planning.forecast import forecast
 
@@ -22,7 +23,7 @@ async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
 
         checks = {"bundle": _check_bundle, "version": _check_version, "model": check_model}
         if bundle.index != OBSERVER:
-            checks |= {"data": check_data, "disk": _check_disk}
+            checks |= {"data": check_data, "disk": _check_disk, "node": check_node}
         as_root = _left_to_owner(bundle)
         return [as_root.get(name) or _finding(name, check, bundle) for name, check in checks.items()]
 
@@ -37,7 +38,7 @@ def _left_to_owner(bundle: Bundle) -> dict[str, Finding]:
     if os.geteuid() != 0 or bundle.path.stat().st_uid == 0:
         return {}
     detail = f"that runs the task, so run doctor as the user who owns {bundle.path}, and not as root"
-    return {name: Finding(name, "not checked", detail) for name in ("model", "data")}
+    return {name: Finding(name, "not checked", detail) for name in ("model", "data", "node")}
 
 
 def _finding(name: str, check: Callable[[Bundle], str], bundle: Bundle) -> Finding:

@@ -8,16 +8,17 @@ import dataclasses
 import logging
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from importlib.metadata import version
 from pathlib import Path
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import PLAN_FILE
+from skerry.fleet.bundle import PLAN_FILE, Bundle
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_time, list_names
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import PLAN_VERSION, Plan, SitePlan
 from skerry.ops.run_records import Record, earlier_records, last_record
-from skerry.planning.planner import make_plan
+from skerry.planning.planner import make_plan, plan_for
 from skerry.planning.request import PlanRequest, request_of
 
 log = logging.getLogger(__name__)
@@ -54,6 +55,7 @@ _KEYS = {
 }
 _COMPARED_APART = {"name", "sites", "layout", "initial_digest", "parent"}
 _PLANNERS_OWN = {"split", "most_passes", "trained_core_values"}
+_ROUGHLY_SHOWN = {"relays", "gossip_bytes", "align_s"}
 _SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.up", "down_bytes_s": "link.down"}
 
 
@@ -69,7 +71,9 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
         known.insert(0, found)  # the authority is from a backup, so whatever it has planned since is not the sites'
     differences = []
     for record in known:
-        differences.append(list(_settings_differences(fleet, record)) or list(_model_differences(fleet, record.plan)))
+        edited, doubted = _unlike_plan(record, observer) if record is found else ([], [])
+        edited += settings_differences(fleet, record)
+        differences.append(list(dict.fromkeys(edited or _model_differences(fleet, record.plan))))
         is_edited = record.inputs and record.inputs.task_files != task_files
         if not differences[-1] and is_edited and not record.may_have_begun:  # the edit may let a trace see more
             traced = describe_run(fleet)[0].structure
@@ -77,6 +81,12 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
         if not differences[-1]:
             if record is found:
                 log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)
+                if record.delay_s is not None:
+                    log.warning(
+                        "That plan starts at %s, whatever run.start says.", format_time(record.plan.start_unix_s)
+                    )
+            if doubted:
+                log.warning("A new plan would differ in %s. To get one, give the run a new name.", ", ".join(doubted))
             return record
     if known and known[0].may_have_begun:
         raise BadInput(
@@ -89,6 +99,12 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
         fleet = dataclasses.replace(fleet, run=fleet.run.model_copy(update={"start": start}))
     plan = make_plan(fleet, *describe_run(fleet))
     check_fleets_cuts(fleet)
+    if found and not last:
+        log.warning(
+            "The plan in %s has changed in %s, so every site needs its new bundle.",
+            observer,
+            list_names(differences[0]),
+        )
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
 
 
@@ -104,7 +120,7 @@ def _request(fleet: Fleet, plan: Plan) -> PlanRequest:
 
 
 def _found_in(observer: Path, fleet: Fleet) -> Record | None:
-    """A plan does not show all that was asked of it. The rest is taken to be as the fleet file has it."""
+    """Settings that are not named here are copied from the fleet file, so `_unlike_plan` must compare them."""
     with suppress(BadInput):
         if (plan := read_plan(observer / PLAN_FILE)).name == fleet.run.name:
             request = dataclasses.replace(
@@ -123,7 +139,49 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
     return None
 
 
-def _settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
+def _unlike_plan(found: Record, observer: Path) -> tuple[list[str], list[str]]:
+    """The keys in which the fleet file asks for another plan, and those in which another planner may be the cause."""
+    asked, shown, in_effect = found.request, _shown(found.plan), _in_effect(found.plan)
+    anew, may_replan = dict[str, object](), False
+    with suppress(BadInput):
+        anew = _shown(plan_for(asked))
+        may_replan = Bundle.open(observer).settings.skerry_version == version("skerry") and not found.may_have_begun
+    defaults = {field.name: field.default for field in dataclasses.fields(asked)}
+    odd = [name for name in shown if getattr(asked, name) not in (shown[name], in_effect.get(name, shown[name]))]
+    odd = [name for name in odd if not anew or anew[name] != shown[name]]
+    stated = [_KEYS[name] for name in odd if name not in _ROUGHLY_SHOWN and getattr(asked, name) != defaults[name]]
+    chosen = [_KEYS[name] for name in odd if anew]
+    return (stated or chosen, []) if stated or may_replan else ([], chosen)
+
+
+def _shown(plan: Plan) -> dict[str, object]:
+    """What a plan has made of each setting that `_found_in` does not take from it."""
+    training, merge = plan.training, plan.merge
+    return {
+        "least_rows": training.least_rows,
+        "align": plan.align is not None,
+        "congestion": plan.link.congestion,
+        "metric": training.metric,
+        "withhold": training.withhold or None,
+        "standardize": training.standardize,
+        "loss": training.loss,
+        "keep_outliers": training.keep_outliers,
+        "personalise": bool(training.personalise),
+        "checkpoint_every_s": training.checkpoint_every_s,
+        "gossip_method": plan.gossip.method,
+        "gossip_core": plan.gossip.core_values != 0,
+        "precision": merge.bits or "lossless",
+        "turns": _in_effect(plan).get("turns"),
+        "grace_s": merge.grace_s,
+        "linger_s": None if merge.stays_until_told else merge.linger_s,
+        "cell_size": plan.cells,
+        "relays": plan.link.overlay_bytes,
+        "gossip_bytes": plan.gossip.rounds * plan.gossip.round_bytes,
+        "align_s": plan.align and plan.align.duration_s,
+    }
+
+
+def settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
     asked, recorded, in_effect = _request(fleet, record.plan), record.request, _in_effect(record.plan)
     if record.starts_at(fleet.run.start):
         asked = dataclasses.replace(asked, start_unix_s=recorded.start_unix_s)
@@ -132,6 +190,10 @@ def _settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
             before = getattr(recorded, field.name)
             if getattr(asked, field.name) not in (before, in_effect.get(field.name, before)):
                 yield _KEYS.get(field.name, field.name)
+    if not asked.align and record.plan.align:  # after a restore, 0.8.0 recorded edits beside a plan that lacks them
+        yield _KEYS["align"]
+    if (asked.least_rows or 0) > record.plan.training.least_rows:
+        yield _KEYS["least_rows"]
     ours, theirs = ([site.name for site in each.sites] for each in (asked, recorded))
     if ours != theirs:
         odd = sorted(set(ours) ^ set(theirs))

@@ -23,9 +23,10 @@ from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.inspection import PULSE, Pulse, pulse, readable, torch_version
+from skerry.daemon.parent import lacks_parent
 from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import PARENT_FILE, Bundle
 from skerry.fleet.cells import Topology
 from skerry.fleet.roster import Address
 from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
@@ -45,6 +46,7 @@ _NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
 class _Reply:
     ahead_s: float  # our clock, of the peer's
     versions: dict[str, str]  # by program
+    has_parent: bool
 
 
 @asynccontextmanager
@@ -83,6 +85,7 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
 class _Probe:
     def __init__(self, bundle: Bundle, wait_s: float) -> None:
         self._bundle = bundle
+        self._has_parent = bool(bundle.find_parent())
         self._deadline = time.monotonic() + wait_s
         self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._answered: list[int] = []
@@ -108,7 +111,17 @@ class _Probe:
         replies = {self._name(peer): answer for peer, answer in answers.items() if isinstance(answer, _Reply)}
         silent = {peer: answer for peer, answer in answers.items() if isinstance(answer, str)}
         clock = _check_clock(self._bundle, [reply.ahead_s for reply in replies.values()])
-        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies)]
+        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *self._check_parent(replies, peers)]
+
+    def _check_parent(self, replies: dict[str, _Reply], asked: list[int]) -> list[Finding]:
+        bundle, is_observer = self._bundle, self._bundle.index == OBSERVER
+        if not (parent := bundle.settings.parent) or not (is_observer or lacks_parent(bundle)):
+            return []
+        if len(replies) < len(asked) or any(reply.has_parent for reply in replies.values()):
+            return []
+        nobody = "no site" if is_observer else "neither this site nor any neighbour"
+        remedy = f"Copy it to {PARENT_FILE} in each site's bundle"
+        return [Finding("model", "failed", f"{nobody} has {parent.path}, which the run starts from. {remedy}")]
 
     async def check_incoming(self, caller: Caller) -> list[Finding]:
         """Has a peer dial this site, and a second one if that fails."""
@@ -133,7 +146,7 @@ class _Probe:
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()
-        return Parcel(msgspec.msgpack.encode(pulse()), Purpose.UPKEEP)
+        return Parcel(msgspec.msgpack.encode(pulse(has_parent=self._has_parent)), Purpose.UPKEEP)
 
     async def _ask(self, caller: Caller, peer: int) -> _Reply | str:
         """A refused connection costs one packet, so only that is tried again."""
@@ -145,7 +158,8 @@ class _Probe:
                     theirs = msgspec.msgpack.decode(await caller.ask_among_many(peer, PULSE), type=Pulse)
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
-                return _Reply(time.time() - theirs.unix_s, {"skerry": theirs.version, "PyTorch": theirs.torch_version})
+                versions = {"skerry": theirs.version, "PyTorch": theirs.torch_version}
+                return _Reply(time.time() - theirs.unix_s, versions, theirs.has_parent)
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()
                 if str(error) != NOT_LISTENING or left_s <= 0:

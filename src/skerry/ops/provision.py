@@ -16,10 +16,10 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import (
     ADDRESSES_FILE,
     IDENTITY_DIR,
+    PARENT_FILE,
     PLAN_FILE,
     SETTINGS_FILE,
     SITES_DIR,
-    TASK_DIR,
     Bundle,
     ParentFile,
     Settings,
@@ -31,16 +31,18 @@ from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner, read_owners
-from skerry.fleet.task_folder import content_digest, unlisted
+from skerry.fleet.task_folder import content_digest
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, Plan, SitePlan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
+from skerry.ops.bundle_files import ParentCopies, Written, write_files, write_or_link
 from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.overlay_places import Places, overlay_folder
 from skerry.ops.overlay_recovery import GivenKeys
+from skerry.ops.parent_holders import sites_without_parent
 from skerry.ops.pinning import pinned, requested_sites
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
@@ -54,7 +56,7 @@ from skerry.ops.run_records import (
     record_run,
 )
 from skerry.ops.task_files import collect_task_files
-from skerry.storage.files import remove, write_atomically
+from skerry.storage.files import write_atomically
 from skerry.tensors.files import read_manifest
 
 log = logging.getLogger(__name__)
@@ -159,7 +161,8 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     fleet = dataclasses.replace(fleet, sites=tuple(listed[site.name] for site in plan.sites))
     extras = {UNIT_FILE: _unit(plan), ALERTS_FILE: (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()}
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
-    bundles = _Bundles(plan, record.inputs, out, _addresses(fleet), extras, fleet.metrics)
+    lacking = sites_without_parent(fleet, record, replaced)
+    bundles = _Bundles(plan, record.inputs, out, _addresses(fleet), extras, fleet.metrics, lacking)
     bundles.check()
     if fleet.overlay:
         require_nebula()
@@ -178,6 +181,12 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     if fleet.overlay:
         _write_overlay(fleet, fleet.overlay, authority, out)
     bundles.write()
+    if lacking:
+        log.warning(
+            "No earlier run has left the model of init_from at %s, so their bundles carry it as %s.",
+            list_names([site.name for site in plan.sites if site.name in lacking]),
+            PARENT_FILE,
+        )
 
 
 def _check_undo(
@@ -255,6 +264,7 @@ class _Bundles:
     addresses: list[Address]
     extras: Mapping[str, bytes]
     metrics: Address | None
+    without_parent: frozenset[str] = frozenset()  # the sites whose bundles must carry it
 
     def check(self) -> None:
         digest = self.plan.digest
@@ -291,21 +301,21 @@ class _Bundles:
             columns=inputs.columns,
             target_range=inputs.target_range,
             task_files={name: content_digest(content) for name, content in inputs.task_files.items()},
+            other_files={name: content_digest(content) for name, content in self.extras.items()},
         )
-        machines = [(observer_folder(self.out), observer)]
+        machines = [(observer_folder(self.out), observer, False)]
         for index, site in enumerate(() if only_observer else self.plan.sites):
             stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name], inputs.gone) if inputs.salvages else None
             settings = msgspec.structs.replace(observer, index=index, data=inputs.data[site.name], stuck=stuck)
-            machines.append((site_folder(self.out, site.name), settings))
-        files = {f"{TASK_DIR}/{name}": content for name, content in inputs.task_files.items()} | dict(self.extras)
-        for folder, settings in machines:
-            for stray in list(unlisted(folder / TASK_DIR, settings.task_files or {})):
-                remove(stray)
+            machines.append((site_folder(self.out, site.name), settings, site.name in self.without_parent))
+        parent = ParentCopies(inputs.parent)
+        for folder, settings, needs_parent in machines:
+            before = Written.read(folder)
+            write_files(folder, before, inputs.task_files, self.extras)
+            settings = msgspec.structs.replace(settings, carries_parent=parent.write(folder, before, needs_parent))
             for name, content in common.items():
-                _write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
-            for name, content in (files | {SETTINGS_FILE: msgspec.json.encode(settings)}).items():
-                (folder / name).parent.mkdir(parents=True, exist_ok=True)
-                (folder / name).write_bytes(content)
+                write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
+            write_or_link(folder / SETTINGS_FILE, msgspec.json.encode(settings))
 
 
 def _has_run_here(folder: Path, site: str) -> bool:
@@ -326,15 +336,6 @@ def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out:
     configs |= {relay_folder(out, 1 + place): overlay.relay_config(1 + place) for place in range(len(table.relays))}
     for folder, config in configs.items():
         write_atomically(folder / IDENTITY_DIR / CONFIG_FILE, config, mode=0o600)
-
-
-def _write_or_link(path: Path, content: bytes, same_as: Path | None) -> None:
-    """A hard link takes no room, and is an ordinary file to whatever copies one bundle. Some disks have none."""
-    path.unlink(missing_ok=True)
-    if same_as and same_as != path:
-        with suppress(OSError):
-            return path.hardlink_to(same_as)
-    path.write_bytes(content)
 
 
 def _addresses(fleet: Fleet) -> list[Address]:

@@ -24,6 +24,7 @@ from skerry.fleet.config import Fleet, Start
 from skerry.fleet.schema import site_index
 from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
+from skerry.ops.pinning import settings_differences
 from skerry.ops.provision import as_salvage, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
 from skerry.planning.core import with_core_of
@@ -34,6 +35,7 @@ from skerry.planning.request import PlanRequest, request_of
 
 log = logging.getLogger(__name__)
 
+_KEPT_TABLES = "training.", "merge.", "link."
 LOWER_BITS = (4.0, 3.0, 2.0)  # what a small budget may bring the precision down to
 
 
@@ -46,6 +48,8 @@ def plan_salvage(
     if name in (stuck.plan.name, fleet.run.name):
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
     sites = _sites(fleet, stuck, without)
+    if edited := [key for key in dict.fromkeys(settings_differences(fleet, stuck)) if key.startswith(_KEPT_TABLES)]:
+        log.warning("A salvage keeps the stuck run's settings, so it ignores the change to %s.", ", ".join(edited))
     rosters = _with_budgets(stuck.plan, sites, budget)
     inputs, last = as_salvage(stuck.inputs, fleet, stuck.plan, sites), last_record(fleet, name)
     if (last := last or unrecorded_salvage(fleet, out, name)) and last.delay_s == UNKNOWN_DELAY_S:

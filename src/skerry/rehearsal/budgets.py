@@ -15,12 +15,13 @@ from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.score import IN_POINTS, Metric, numbers, shown
 from skerry.rehearsal.capacity_check import fitting_duration_s
-from skerry.rehearsal.rehearsal import Options, own_folder, rehearse
+from skerry.rehearsal.folder import RUNS_FOLDER, own_folder
+from skerry.rehearsal.rehearsal import Options, rehearse
 from skerry.rehearsal.survey import survey
 from skerry.verify.promises import MOST_GAP
 from skerry.verify.record import BASELINE_FILE, RECORD_VERSION, write_json
 
-RESULT_FILE, PLOT_FILE, RUNS_FOLDER = "budgets.json", "budgets.png", "runs"
+RESULT_FILE, PLOT_FILE = "budgets.json", "budgets.png"
 
 
 class Trial(Struct, frozen=True):
@@ -59,7 +60,7 @@ def compare_budgets(
         price = replace(price, per_byte=2 * price.per_byte)  # for each byte sent, one is received
     trials: list[Trial] = []
     baseline: bytes | None = None
-    with own_folder(out, (RESULT_FILE, PLOT_FILE, RUNS_FOLDER)):
+    with own_folder(out, (RESULT_FILE, PLOT_FILE, RUNS_FOLDER), sample):
         for budget_bytes in sorted({budget.to_bytes(task.layout.model_bytes) for budget in budgets}):
             fleet, folder = with_budget(sample, Budget(budget_bytes)), out / RUNS_FOLDER / str(budget_bytes)
             try:

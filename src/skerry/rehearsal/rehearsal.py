@@ -1,9 +1,7 @@
 """A whole fleet on this machine: plan it, provision it, run it, and sum it up."""
 
-import fcntl
 import os
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
@@ -16,11 +14,11 @@ from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
 from skerry.formats.score import numbers
-from skerry.linux import try_lock
 from skerry.ops.provision import write_bundles
 from skerry.rehearsal.baseline import Baseline, train_baseline
 from skerry.rehearsal.capacity_check import allow_for_crowding, capacity_warnings
 from skerry.rehearsal.faults import Faults
+from skerry.rehearsal.folder import OWN_FILES, own_folder
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.launcher import LateStart, Launcher, Setup
 from skerry.rehearsal.likeness import plan_like_real, real_whole_passes
@@ -36,10 +34,6 @@ from skerry.verify.record import RunRecord, write_json
 from skerry.verify.summary import Summary, summarise
 
 LAUNCHES, MORE_TIME = 3, 3
-_OWN_FILES = (
-    *(PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
-    *(SITES_DIR, "observer", "authority", "report.html"),
-)
 
 
 @dataclass(frozen=True)
@@ -75,7 +69,7 @@ def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options
     injections = options.faults.injections(plan)
     setup = Setup(out.absolute(), plan, range(task.sites), injections, options.own_trainer_processes, task.start_gap_s)
     setup = replace(setup, loop=None if options.loop is None else Loop(options.loop))
-    with own_folder(out, _OWN_FILES), ExitStack() as jobs:
+    with own_folder(out, OWN_FILES, fleet), ExitStack() as jobs:
         for line in capacity_warnings(plan, task, out):
             screen.print(line)
         write_state(out / record.INITIAL_FILE, task.layout, task.initial)
@@ -123,22 +117,6 @@ def sped_up(fleet: Fleet, speedup: float) -> Fleet:
             for site in fleet.sites
         ),
     )
-
-
-@contextmanager
-def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
-    """Lock a folder that is new, empty or an earlier rehearsal's, and clear that rehearsal's files from it."""
-    marker = out / record.MARKER_FILE
-    out.mkdir(parents=True, exist_ok=True)
-    if not marker.exists() and any(out.iterdir()):
-        raise BadInput(f"--out: {out} holds files that are not a rehearsal's. Choose a new or empty folder.")
-    with marker.open("ab") as lock:
-        if not try_lock(lock, fcntl.LOCK_EX):
-            raise BadInput(f"--out: another rehearsal is running in {out}. Choose another folder.")
-        write_json(marker, {"version": record.RECORD_VERSION})
-        for name in own_files:
-            remove(out / name)
-        yield
 
 
 def _launch(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, screen: Console) -> int:

@@ -30,7 +30,7 @@ from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
 LOG_FILE = "output.log"
 _DISK = (STATE_DIR, STATUS_FILE, AVERAGE_FILE, FINAL_FILE, SITE_MODEL_FILE)  # events.jsonl is the record, and stays
 _POLL_S = 0.5
-_OLD_STATE = "old-state"
+OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")
 _STAGE_AFTER = {
     "sealing": "sealing",
@@ -118,8 +118,8 @@ class RehearsedSite:
         if self._process:
             self._process.stop()
         if (self.folder / STATE_DIR).exists():
-            shutil.rmtree(self.folder / _OLD_STATE, ignore_errors=True)
-            shutil.copytree(self.folder / STATE_DIR, self.folder / _OLD_STATE, ignore=shutil.ignore_patterns("*.sock"))
+            shutil.rmtree(self.folder / OLD_STATE, ignore_errors=True)
+            shutil.copytree(self.folder / STATE_DIR, self.folder / OLD_STATE, ignore=shutil.ignore_patterns("*.sock"))
         self._apply_faults()
 
     def new_events(self) -> Iterator[Event]:
@@ -211,7 +211,7 @@ class RehearsedSite:
             return
         for name in _DISK:
             remove(self.folder / name)
-        if disk == "old" and (self.folder / _OLD_STATE).exists():
-            shutil.copytree(self.folder / _OLD_STATE, self.folder / STATE_DIR)
+        if disk == "old" and (self.folder / OLD_STATE).exists():
+            shutil.copytree(self.folder / OLD_STATE, self.folder / STATE_DIR)
         self._holds_model = False
         self.seen -= {*_STAGE_AFTER, "finished", "scored", ENDED} - {"caught_up"}

@@ -1,5 +1,6 @@
 """`python -m skerry.trainer JOB BUNDLE PARENT_PID`: the child process in which a daemon has a job done."""
 
+import importlib.util
 import os
 import signal
 import sys
@@ -7,7 +8,7 @@ import sys
 import msgspec
 
 from skerry import linux
-from skerry.daemon.workers import Job
+from skerry.daemon.workers import Failure, Job
 from skerry.fleet.bundle import Bundle
 
 EXIT_S = 5
@@ -18,6 +19,11 @@ def main(job: Job, bundle_path: str, parent_pid: int) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the daemon too, which has us stop between steps
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as verdict:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # what a task prints must not mix with results
+        if job == "start":
+            task = Bundle.open(bundle_path).task
+            is_there = task.endswith(".py") or importlib.util.find_spec(task.partition(".")[0])
+            verdict.write(msgspec.json.encode(None if is_there else Failure(f"the task {task} is not installed")))
+            return
         from skerry.trainer.jobs import run_job  # imports torch, which takes seconds
 
         verdict.write(msgspec.json.encode(run_job(job, Bundle.open(bundle_path), use_gpu=True)))

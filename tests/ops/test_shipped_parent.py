@@ -1,0 +1,62 @@
+"""The model that a run starts from reaches every site."""
+
+import errno
+from pathlib import Path
+
+import pytest
+from safetensors.torch import save_file
+
+from skerry.tasks.loading import load_task
+from tests.ops.projects import SITES
+from tests.ops.test_doctor import probe
+
+
+def pretrain(project, name):
+    save_file(load_task(project.folder / "task.py").build_model().state_dict(), path := project.folder / name)
+    project.set(name=name, init_from=name)
+    return path
+
+
+def test_a_parent_that_no_run_of_the_fleet_made_goes_into_the_bundles(project, caplog):
+    for name in ("first", "second"):
+        path = pretrain(project, name)
+        project.provision()
+        assert "carry it as parent.safetensors" in caplog.text
+        content = path.read_bytes()
+        path.write_bytes(b"")
+        assert all(project.bundle(site).init_from.read_bytes() == content for site in SITES)
+    assert not list(project.out.rglob("unlisted"))
+
+
+def test_another_parent_that_the_operator_put_there_is_kept(project):
+    project.provision()
+    (project.site("north") / "parent.safetensors").write_text("mine")
+    pretrain(project, "first")
+    project.provision()
+    assert [path.read_text() for path in project.out.glob("*/*/unlisted/*/*")] == ["mine"]
+
+
+@pytest.mark.parametrize("method", ["stat", "open"])
+def test_a_place_that_the_site_may_not_read_holds_no_parent(project, monkeypatch, method):
+    closed, allowed = pretrain(project, "first"), getattr(Path, method)
+    project.provision()
+    (project.site("north") / "parent.safetensors").unlink(missing_ok=True)
+    closed.touch()  # so that its digest is not remembered
+
+    def refusing(path, *arguments, **options):
+        if path == closed:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return allowed(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, method, refusing)
+    assert project.bundle("north").find_parent() is None
+
+
+def test_doctor_fails_once_no_neighbour_has_the_parent(project):
+    ashore = pretrain(project, "first")
+    project.provision()
+    ashore.unlink()
+    for site in SITES:
+        assert not probe(*map(project.bundle, SITES))
+        (project.site(site) / "parent.safetensors").unlink()
+    assert "neither this site nor any neighbour has" in probe(*map(project.bundle, SITES))
