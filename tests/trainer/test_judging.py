@@ -402,7 +402,7 @@ def test_held_out_rows_do_not_judge_a_loop_that_scales_its_inputs(scale, noise, 
     task._module = SimpleNamespace(site_heldout=lambda site: heldout)
     objective, batches = task.objective(model, withheld), list(in_order(withheld, 50))
 
-    def loop():
+    def loop(batches):
         yield from ()
         scaled = [(x / scales + noise * torch.randn(x.shape), y) for x, y in batches]
         return 1.0, [1.0] * len(batches), list(predictions(objective, model, scaled))
@@ -435,7 +435,7 @@ def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sam
         _, withheld = split_loader(DataLoader(data, 32, not is_balanced, sampler), withholding(site))
         objective, batches = task.objective(model, data), list(withheld.judging())
 
-        def loop():
+        def loop(batches):
             yield from ()
             return 1.0, [1.0] * len(batches), list(predictions(objective, model, batches))
 

@@ -10,6 +10,7 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.learning.align.task_gradients import MOST_FAILURES
 from skerry.tasks.objective import Objective
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
@@ -159,7 +160,7 @@ def test_a_scaler_that_changes_its_factor_does_not_change_the_loss():
         scaler.update()
 
     gradients, loop = gradients_of(model, withheld=BATCHES)
-    losses = drive(loop, gradients.score(), body, torch.optim.SGD(model.parameters()))
+    losses = drive(loop, gradients.score(gradients.judging), body, torch.optim.SGD(model.parameters()))
     assert (sum(losses), len(losses)) == (pytest.approx(sum(loss_of(model, batch).item() for batch in BATCHES)), 4)
 
 
@@ -174,7 +175,7 @@ def test_optimizers_of_ones_own_give_gradients_and_leave_the_weights(kind, body)
     drive(loop, gradients.add_to(aligner, lambda: True), body, optimizer)
 
     torch.testing.assert_close(mean_gradient(aligner), true_gradient(new_model()), atol=1e-3, rtol=1e-2)
-    scores = [drive(loop, gradients.score(), body, optimizer) for _ in range(3)]
+    scores = [drive(loop, gradients.score(gradients.judging), body, optimizer) for _ in range(3)]
     assert scores == [pytest.approx(scores[0])] * 3 and math.isfinite(scores[0][0])
     torch.testing.assert_close(model.state_dict(), new_model().state_dict())
 
@@ -194,7 +195,7 @@ def test_with_a_loss_the_loop_gets_no_batch_for_gradients(is_running):
     watch, aligner = trained(model, torch.optim.SGD(model.parameters()), plain), Recorder(model, wanted_rows=32)
     gradients, _ = gradients_of(model, watch, BATCHES, loss=loss_of, is_running=is_running)
     assert not [*gradients.add_to(aligner, lambda: True)]
-    assert not [*gradients.score()]
+    assert not [*gradients.score(gradients.judging)]
     torch.testing.assert_close(mean_gradient(aligner), true_gradient(new_model()))
     assert aligner.withheld.keys() == {0, 8}
 
@@ -210,7 +211,7 @@ def test_a_gradient_that_is_not_finite_is_an_error():
     model, errors = new_model(), []
     gradients, _ = gradients_of(model, errors=errors, loss=lambda *each: loss_of(*each) / 0, is_running=False)
     list(gradients.add_to(Recorder(model, wanted_rows=16), lambda: True))
-    assert len(errors) == 2
+    assert len(errors) == 2 * MOST_FAILURES
 
 
 @pytest.mark.parametrize("second", ["one loss", "rival", "takes over"])
@@ -244,7 +245,7 @@ def test_a_compiled_model_shows_its_loss():
     compiled = torch.compile(model, backend="aot_eager")
     gradients, loop = gradients_of(model, withheld=BATCHES)
     optimizer = torch.optim.SGD(model.parameters())
-    losses = drive(loop, gradients.score(), lambda _, *rest: plain(compiled, *rest), optimizer)
+    losses = drive(loop, gradients.score(gradients.judging), lambda _, *rest: plain(compiled, *rest), optimizer)
     assert sorted(losses) == pytest.approx(sorted(loss_of(model, batch).item() for batch in BATCHES))
 
 
@@ -301,7 +302,7 @@ def test_a_loops_guesses_are_right_or_there_are_none(gain, loss, is_known):
     model, withheld = nn.Linear(2, 1, bias=False), [(x, x.sum(1, keepdim=True) + 0.1 * y) for x, y in BATCHES]
     nn.init.constant_(model.weight, gain)
     gradients, loop = gradients_of(model, withheld=withheld)
-    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    guessing = loop_guesses(model, gradients, Objective("quantities"), gradients.judging)
     _, losses, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
     assert len(losses) == 4 and len(guesses) == 4 * is_known
     assert all((each.guesses - each.targets).abs().max() < 0.4 for each in guesses)
@@ -317,7 +318,7 @@ def test_a_loop_with_a_quantile_loss_gives_no_guesses_for_squared_errors_to_judg
     nn.init.ones_(model.weight)
     nn.init.constant_(model.bias, 11.64)  # the 95% quantile
     gradients, loop = gradients_of(model, withheld=withheld)
-    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    guessing = loop_guesses(model, gradients, Objective("quantities"), gradients.judging)
     *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
     assert not guesses
 
@@ -328,7 +329,7 @@ def test_a_loop_with_a_hinge_gives_no_guesses():
         optimizer.step()
 
     gradients, loop = gradients_of(model := nn.Linear(2, 1), withheld=[(x, y.sign()) for x, y in BATCHES])
-    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    guessing = loop_guesses(model, gradients, Objective("quantities"), gradients.judging)
     assert not drive(loop, guessing, body, torch.optim.SGD(model.parameters()))[2]
 
 
@@ -360,7 +361,7 @@ def test_a_loop_gives_guesses_only_if_a_loss_of_torchs_compares_them(loss, is_kn
     nn.init.ones_(model.weight)
     nn.init.constant_(model.bias, 10.1)
     gradients, loop = gradients_of(model, withheld=withheld)
-    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    guessing = loop_guesses(model, gradients, Objective("quantities"), gradients.judging)
     *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
     assert bool(guesses) == is_known
 

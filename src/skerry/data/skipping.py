@@ -26,6 +26,7 @@ class SkippedRows:
         self.count = self.outside = 0  # all of them, and those that the user has asked to leave out
         self.first: tuple[int, Exception | str] | None = None  # a row's number, and why
         self.last_cause: Exception | str = ""
+        self.unnumbered = 0  # rows that broke a stream's batch, which count each time
         self._marks = np.zeros(rows, bool)  # takes no memory until it is written to
 
     def add(self, row: int, cause: Exception | str) -> None:

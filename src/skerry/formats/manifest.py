@@ -69,6 +69,8 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     absent: tuple[tuple[int | str, int], ...] | None = None  # as in the manifest; the plan's sites go by their indexes
     untaught: tuple[int, ...] = ()  # as in the manifest
     scorecard: bytes = b""  # packed
+    refused: Candidate | None = None  # these two are as in the manifest
+    is_unjudged: bool = False
 
     @property
     def site(self) -> int:
@@ -113,12 +115,14 @@ class Manifest(Struct, frozen=True, kw_only=True):
     absent: dict[str, int] | None = None  # sites outside the average, and the weights with which they shaped this model
     untaught: tuple[int, ...] = ()  # only from 0.7.0: classes or flags that no site had rows of
     scorecard: Scorecard | None = None
+    refused: Correction | None = None  # it may be the better model, so the sites keep it for `fetch`
+    is_unjudged: bool = False  # the average is final for lack of scores or of a rival, and not since it won
     seal: str = ""  # a checksum of the other fields
 
     @property
     def has_no_gain(self) -> bool:
         """Whether the seal kept the average, though nothing had cut aligning short."""
-        return bool(self.judged_weight and not (self.corrections or self.cut_short))
+        return bool(self.judged_weight and not (self.corrections or self.cut_short or self.is_unjudged))
 
     def sealed(self) -> "Manifest":
         unsealed = canonical_json(replace(self, seal=""))
@@ -189,11 +193,13 @@ def final_manifest(
     """Without a seal, the average is the final model. An earlier version's run then ends with the file of its day."""
     if seal is None and plan.version < MANIFEST_VERSION:
         return replace(average, stage="final", version=plan.version).sealed()
-    seal, corrections = seal or Seal(None), list[Correction]()
-    if chosen := seal.correction:
-        losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)
+    seal = seal or Seal(None)
+
+    def described(chosen: Candidate, before: float | None = None, after: float | None = None) -> Correction:
         names = tuple(plan.sites[site].name for site in chosen.shapers)
-        corrections.append(Correction(chosen.digest.hex(), seal.passes, chosen.passes, *losses, names))
+        return Correction(chosen.digest.hex(), seal.passes, chosen.passes, before, after, names)
+
+    losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)
     absent = {site if isinstance(site, str) else plan.sites[site].name: weight for site, weight in seal.absent or ()}
     excluded = {each.site for each in average.excluded}
     return replace(
@@ -201,7 +207,9 @@ def final_manifest(
         stage="final",
         model_digest=model_digest or average.model_digest,
         average_digest=average.model_digest,
-        corrections=tuple(corrections),
+        corrections=(described(seal.correction, *losses),) if seal.correction else (),
+        refused=described(seal.refused) if seal.refused else None,
+        is_unjudged=seal.is_unjudged,
         cut_short=seal.cut_short,
         is_falling=seal.is_falling,
         withheld=with_exclusions(seal.withheld, excluded),

@@ -11,7 +11,7 @@ from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
 from skerry.formats.tally import Floats
-from skerry.formats.withheld import Scored, SiteError, Withheld
+from skerry.formats.withheld import LACKS, Scored, SiteError, Withheld
 
 LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
 
@@ -49,7 +49,17 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
         unjudged=card.unjudged.first(FEW),
         heldout=_heldout_line(heldout, chosen) if heldout else None,
         paired=_paired(shown, chosen),
+        unchecked=tuple(unchecked(sums, names)),
+        skipped_rows=sums.skipped_rows,
     )
+
+
+def unchecked(sums: Withheld, names: Sequence[str]) -> Iterator[str]:
+    """What sites could not check, in words."""
+    for lack, words in LACKS.items():
+        if sites := sorted(names[each.site] for each in sums.gaps if each.lack == lack):
+            more = f" and {len(sites) - FEW:,} more" * (len(sites) > FEW)
+            yield f"{', '.join(sites[:FEW])}{more} {words}"
 
 
 def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> Scorecard | None:

@@ -173,6 +173,8 @@ class WithheldScores(Struct, frozen=True, kw_only=True):
     heldout: Line | None = None  # on the rows of `site_heldout`, and named after its metric
     is_gain_clear: bool | None = None  # beyond chance. None if no correction was sealed
     paired: float | None = None  # as in a `Line`
+    unchecked: tuple[str, ...] = ()  # what some sites could not read or compute, with their names
+    skipped_rows: int = 0  # that failed for the average too, and are in no score
 
     @property
     def is_of_use(self) -> bool:

@@ -10,7 +10,7 @@ import math
 from collections.abc import Iterable
 from functools import reduce
 from operator import add
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -20,6 +20,24 @@ from skerry.formats.score import Metric, headline
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
+
+Lack = Literal["withheld", "heldout", "task", "guesses", "metric", "finite"]
+UNREAD = "withheld", "heldout", "task"  # another try may mend these
+LACKS = {
+    "withheld": "could not read its withheld rows",
+    "heldout": "could not read site_heldout()",
+    "task": "could not read site_data(), which tells what the outputs mean",
+    "guesses": "could not compare the model's outputs with its targets",
+    "metric": "could not compute training.metric for both models",
+    "finite": "left out rows on which only the correction gives NaN or infinity",
+}
+
+
+class Gap(Struct, frozen=True, array_like=True):
+    """What one site could not check."""
+
+    site: int
+    lack: Lack
 
 
 class Paired(Struct, frozen=True, array_like=True):
@@ -119,6 +137,9 @@ class Withheld(Struct, frozen=True, array_like=True):
     with_parent: "Withheld | None" = None  # in place of `parent`: the sums of the sites that have one, if some do not
     made: Tally | None = None  # for classes that a site has no judging rows of: see `learning.align.made_judging`
     widths: tuple[int, ...] = ()  # how many classes or flags a row has: the fewest and the most, if rows differ
+    skipped_rows: int = 0  # that the average cannot score either
+    lost: float = 0.0  # the weight of the rows that only the candidate cannot score. They are in no other sum
+    gaps: tuple[Gap, ...] = ()
 
     def __add__(self, other: "Withheld") -> "Withheld":
         ours, theirs = self, other
@@ -148,6 +169,9 @@ class Withheld(Struct, frozen=True, array_like=True):
             _either(ours.beside_parent, theirs.beside_parent) if is_partial else None,
             _either(self.made, other.made),
             (*widths[:1], *widths[1:][-1:]),
+            self.skipped_rows + other.skipped_rows,
+            self.lost + other.lost,
+            self.gaps + other.gaps,
         )
 
     @property
@@ -165,12 +189,17 @@ class Withheld(Struct, frozen=True, array_like=True):
     @property
     def beside_parent(self) -> "Withheld | None":
         """The sums of the sites that have scored the parent too."""
-        return replace(self, by_site=(), heldout=None, made=None) if self.parent else self.with_parent
+        return replace(self, by_site=(), heldout=None, made=None, gaps=()) if self.parent else self.with_parent
 
     @property
     def has_judged(self) -> bool:
         """By rows that a site has set aside."""
-        return bool((self.final and not self.stands_in) or self.vote.rows or self.heldout)
+        return bool((self.final and not self.stands_in) or self.vote.rows or self.heldout or self.lost)
+
+    @property
+    def unread(self) -> tuple[int, ...]:
+        """The sites that could not read rows which judge."""
+        return tuple(sorted({each.site for each in self.gaps if each.lack in UNREAD}))
 
     @property
     def effective_rows(self) -> float:

@@ -17,7 +17,7 @@ class GradientMean:
         gradients = {p: p.grad for p in self.parameters if p.grad is not None}
         for parameter in gradients:
             parameter.grad = None
-        if not _are_finite(gradients.values()):
+        if not are_finite(gradients.values()):
             return False
         for parameter, gradient in gradients.items():
             if parameter in self._sums:
@@ -39,7 +39,7 @@ class GradientMean:
         self.count, self._sums = 0, {}
 
 
-def _are_finite(gradients: Iterable[Tensor]) -> bool:
+def are_finite(gradients: Iterable[Tensor]) -> bool:
     """A sum is finite only if all of its terms are, and is the quickest way to read them."""
     sums = [(each.coalesce().values() if each.is_sparse else each).sum(dtype=torch.float32) for each in gradients]
     return not sums or bool(torch.stack([each.to(sums[0].device) for each in sums]).isfinite().all())

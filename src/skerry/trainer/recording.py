@@ -45,5 +45,6 @@ class Recording:
 
     def record_skipped_rows(self, skipped: SkippedRows) -> None:
         self._trainee.left_out.rows = max(self._trainee.left_out.rows, skipped.outside)
-        if skipped.first is not None:
-            self._reporter.note_skip(f"row {skipped.first[0]}", skipped.first[1], skipped.count - skipped.outside)
+        if count := skipped.count - skipped.outside + skipped.unnumbered:
+            row, cause = skipped.first or (None, skipped.last_cause)
+            self._reporter.note_skip("a row" if row is None else f"row {row}", cause, count)

@@ -3,11 +3,11 @@
 from collections.abc import Collection
 from typing import Any
 
-import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
+from skerry.data.batches import Data, for_model, skipped_rows, whole_index
 from skerry.data.devices import is_device_error
+from skerry.data.sifting import NOT_FINITE, Cause, Drawn
 from skerry.data.skipping import without_locals
 from skerry.errors import RunFailed
 from skerry.learning.gradient_mean import GradientMean
@@ -16,7 +16,6 @@ from skerry.trainer.buffer_undo import BufferUndo
 
 MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
 MOST_NOT_FINITE = 128  # likewise, of batches that were drawn at random and had no finite row, on finite weights
-NOT_FINITE = "its loss or its gradient is NaN or infinite"
 
 
 class Stepper:
@@ -33,9 +32,10 @@ class Stepper:
         if batch is None:
             self.last_cause = self.skipped.last_cause
             return None
-        outcome = self._try(batch, self.mean)
-        if not isinstance(outcome, float) and (kept := self._without_bad_rows(indexes)) is not None:
-            outcome = self._try(take(self._data, kept), self.mean)
+        drawn = Drawn.of_batch(batch) if indexes is None else Drawn.of(self._data, indexes)
+        outcome = self._try(drawn.batch if indexes is None else batch, self.mean)  # a loss may change its batch
+        if not isinstance(outcome, float) and (rest := self._without_bad_rows(drawn, indexes is not None)) is not None:
+            outcome = self._try(rest, self.mean)
         self._errors_in_a_row = self._errors_in_a_row + 1 if isinstance(outcome, Exception) else 0
         if isinstance(outcome, Exception) and self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW:
             raise outcome
@@ -55,21 +55,19 @@ class Stepper:
         """Others are rolled back. Masks may be infinite."""
         return not any(weight.isnan().any() for weight in self._model.parameters())
 
-    def _without_bad_rows(self, indexes: Tensor | None) -> Tensor | None:
+    def _without_bad_rows(self, drawn: Drawn, has_indexes: bool) -> Any:
         """None if all rows fail or none does. The fault then lies with the model, or with the batch as a whole."""
-        if indexes is None:
-            return None
-        scratch, causes = GradientMean(self._model.parameters()), {}
-        for index in dict.fromkeys(indexes.tolist()):
-            pair = take(self._data, torch.tensor([index, index]))  # BatchNorm refuses a single row
-            if pair is not None and not isinstance(outcome := self._try(pair, scratch), float):
-                causes[index] = outcome
-        if not (causes and scratch.count):
-            return None
-        for index, cause in causes.items():
-            self.skipped.add(whole_index(self._data, index), cause)
-        kept = indexes[~torch.isin(indexes, torch.tensor(list(causes)))]
-        return kept if len(kept) > 1 else kept.repeat(2)
+
+        def attempt(batch: Any) -> Cause | None:
+            outcome = self._try(batch, GradientMean(self._model.parameters()))
+            return None if isinstance(outcome, float) else outcome
+
+        for number, cause in (faults := drawn.faults(attempt)).items():
+            if has_indexes:
+                self.skipped.add(whole_index(self._data, number), cause)
+            else:
+                self.skipped.unnumbered, self.skipped.last_cause = self.skipped.unnumbered + 1, cause
+        return drawn.without(faults).batch if faults else None
 
     def _try(self, batch: Any, mean: GradientMean) -> float | str | Exception:
         """The loss, or why there is none. Only a batch that is trained on leaves its mark on the model's buffers."""

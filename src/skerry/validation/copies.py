@@ -5,7 +5,6 @@ a log's states outlast the gaps. Where patterns recur in real life it is a real 
 """
 
 import math
-from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -45,13 +44,17 @@ RECURS = (
     "its rows that judge have close copies among those that train. If they are a shuffled log, only the rows of a "
     'site_heldout(site) can show a gain. If patterns recur, write withhold = "rows" under [training]'
 )
+UNCHECKED = (
+    "its rows were too slow to read to be checked for copies, so those that judge may flatter a model. Add "
+    'site_heldout(site) to the task, or write withhold = "rows" or "blocks" under [training] if they have no copies'
+)
 MISLEADING = REPEATED, LINGERS  # such rows must not judge
-DOUBTS = {"": "", "repeated": REPEATED, "lingers": LINGERS, "recurs": RECURS}  # by the names that are stored
+DOUBTS = {"": "", "repeated": REPEATED, "lingers": LINGERS, "recurs": RECURS, "unchecked": UNCHECKED}  # as stored
 
 
 def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
-    """Its name. Empty if there is none, or if the rows are too slow to read."""
-    with suppress(TooSlow):
+    """Its name. Empty if there is none."""
+    try:
         if _are_repeated(reader, classes, uses):
             return "repeated"
         beside, elsewhere = _close_copies(reader, classes, uses, JUDGES)
@@ -62,6 +65,8 @@ def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
             return "lingers"
         if len(beside) >= FEWEST_PROBES and (beside | elsewhere).mean() >= RECURRING:
             return "recurs"
+    except TooSlow:
+        return "unchecked"
     return ""
 
 

@@ -59,14 +59,14 @@ class Summing:
         errors = guessed.compared if guessed else parts
 
         def scored(name: str, other: str) -> Scored:
-            own = weight * tried[name].own[0] if has_own else 0.0
+            own = tried[name].own or [math.nan] * len(tried["average"].own)  # it may have failed for the parent
             return Scored(
                 weight * tried[name].loss if has_loss else 0.0,
                 guessed.tally(name) if guessed else None,
                 errors.excess(name, other, weight),
                 guessed.changes(name, other) if guessed and name != other else None,
-                own,
-                self._own_excess(tried[name].own, tried[other].own) if has_own else Paired(),
+                weight * own[0] if has_own else 0.0,
+                self._own_excess(own, tried[other].own) if has_own else Paired(),
             )
 
         models = {name: scored(name, "final") for name in tried}
@@ -84,7 +84,7 @@ class Summing:
             parent_to_average=replace(scored("parent", "average"), tally=None) if "parent" in tried else None,
             widths=guessed.widths() if guessed else (),
         )
-        by_loss = has_loss and (self.goes_by_loss or sums.headline(self.chosen).name not in OF_ERRORS)
+        by_loss = has_loss and (self.goes_by_loss or (self.chosen or sums.headline(None)).name not in OF_ERRORS)
         lead = (parts if by_loss else errors).excess("average", "final", weight)
         return replace(sums, lead=lead, by_site=(self._site_error(sums, guessed.errors if guessed else parts),))
 

@@ -10,7 +10,15 @@ from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
 from skerry.formats.scorecard import FEW, Scorecard, WithheldScores
 from skerry.formats.setbacks import setbacks
 from skerry.verify.verdict import USE, Check, judged, unchecked
-from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, doubts, notes_on_keeping
+from skerry.verify.wording import (
+    UNCHECKED,
+    budget_would_help,
+    describe_fallback,
+    describe_parent,
+    describe_withheld,
+    doubts,
+    notes_on_keeping,
+)
 
 RUINED_R2 = -100.0  # twice the squared error of a constant
 _LOOK_AT = "Look at the data, the loss and the budget"
@@ -40,6 +48,10 @@ def use_checks(
     checks = [constant or unchecked(USE, "constant", _why_not(withheld))]
     if manifest.parent or (withheld and withheld.trails_parent is not None):
         checks.append(_parent(manifest.parent, withheld, card, sealed))
+    if manifest.is_unjudged:
+        checks.append(judged(USE, "aligned", [describe_fallback(manifest)], ""))
+    elif withheld and withheld.unchecked:
+        checks.append(unchecked(USE, "aligned", "; ".join(withheld.unchecked)))
     if share := (heldout or {}).get(BREACH):
         problem = (
             f"the task's project(model) would move a tensor by {share:.1%} of its norm: the average of the sites' "
@@ -51,8 +63,9 @@ def use_checks(
 
 def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterator[str]:
     """`withheld` are the scores of a run without a seal, whose manifest has none."""
-    if withheld and not manifest.withheld:
-        yield from (f"{label}: {text}." for label, text in doubts(withheld))
+    for label, text in doubts(scores) if (scores := manifest.withheld or withheld) else ():
+        if label == UNCHECKED or not manifest.withheld:
+            yield f"{label}: {text}."
     if manifest.stage == "average":
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
     if manifest.cut_short:

@@ -12,7 +12,7 @@ from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, 
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED
 
 Row = tuple[str, str]
-NOT_JUDGED = "Not judged"
+NOT_JUDGED, UNCHECKED = "Not judged", "Unchecked"
 NO_GAIN = "no correction showed a gain over it on withheld rows"
 
 
@@ -55,6 +55,12 @@ def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldS
 def notes_on_keeping(manifest: Manifest) -> list[str]:
     """Why the seal kept the average, if nothing had cut aligning short."""
     return [f"The final model is the average: {NO_GAIN}."] if manifest.has_no_gain else []
+
+
+def describe_fallback(manifest: Manifest) -> str:
+    why = "it is only the average, and no score shows that to be the better model: "
+    why += manifest.cut_short or "aligning gave no result"
+    return why + ". `skerry fetch` also brings the refused model, for you to try" * bool(manifest.refused)
 
 
 def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:
@@ -101,6 +107,9 @@ def doubts(scores: WithheldScores, card: Scorecard | None = None) -> Iterator[Ro
     """What the headline does not show."""
     if 2 * scores.sampled_rows > scores.rows:
         yield "Unsure", "the scores may flatter the model, since most of their rows may have trained"
+    yield from ((UNCHECKED, each) for each in scores.unchecked)
+    if scores.skipped_rows:
+        yield UNCHECKED, f"{scores.skipped_rows:,} of the rows that judge failed, and are in no score"
     if scores.is_gain_clear is False:
         yield "Unsure", "these rows cannot show that the correction is better than the average"
     if missed := [f"{_label(x.name, card)} ({x.rows:,} rows)" for x in scores.weakest_classes if x.final == 0]:
@@ -130,7 +139,7 @@ def _describe_heldout(line: Line) -> str:
 
 def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | None = FEW) -> Iterator[str]:
     if unjudged.metric:
-        yield f"{unjudged.metric}, which no site could compute on the rows that judge"
+        yield f"{unjudged.metric}, which no site could compute on the rows that judge, so the loss stood in for it"
     if unjudged.lineless:
         yield (
             f"{unjudged.lineless:,} classes singly, which needs the counts that sites send to `fetch`: in the seal, "

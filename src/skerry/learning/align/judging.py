@@ -2,12 +2,13 @@
 
 Those are its withheld rows and, apart from them, the rows of `site_heldout`. No sum of fewer than `least_rows` leaves
 the site. If it has withheld fewer, they give only a coarse vote, and rows that have trained stand in for its scores.
+It counts the rows that it had to skip, and says what it could not check.
 """
 
-import copy
+import dataclasses
 import math
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -15,15 +16,17 @@ from typing import Any, Protocol
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
-from torch.utils.data import IterableDataset, Subset, TensorDataset
+from torch import nn
 
-from skerry.data.batches import Data, Rows, Table, for_model, in_order, row_count, unguarded
+from skerry.data.batches import Data, for_model, row_count
+from skerry.data.devices import host_copy, is_device_error, tolerated
 from skerry.data.nested import rows_in
+from skerry.data.sifting import NOT_FINITE, Cause, Faults, numbered
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
-from skerry.formats.withheld import Withheld
+from skerry.formats.withheld import Gap, Lack, Withheld
 from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.judged_rows import JudgedRows, as_given, of_own_class
 from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
@@ -38,9 +41,9 @@ from skerry.validation.copies import MISLEADING
 from skerry.validation.evidence import Judged
 from skerry.validation.sums import Summing, Trial, folded, vote_of
 
-MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
 ROUNDING = 1.02  # times an error, which another precision or device can explain
-HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric
+OWN_PARTS = 4  # of the rows, which show how sure a task's own metric is
+RIVALS = "average", "final"
 
 Tried = tuple[float, list[float], list[Prediction]]  # what a loop makes of a model: the first three of `Trial`
 
@@ -61,17 +64,8 @@ class Gradients(Protocol):
     def is_sampled(self) -> bool: ...
 
 
-@dataclass
-class _Rows:
-    """Some batches, and what each model has made of them."""
-
-    batches: list[Any]
-    data: Data | None = None  # the same rows, for the task's own metric
-    weights: list[Tensor] = field(default_factory=list)  # of each batch's rows, if they differ
-    tried: dict[str, Trial] = field(default_factory=dict)
-
-    def __len__(self) -> int:
-        return sum(map(rows_in, self.batches))
+class Loop(Gradients, Protocol):
+    def fault_in(self, batch: Any) -> Generator[Any, None, Cause | None]: ...
 
 
 @dataclass(frozen=True)
@@ -87,19 +81,28 @@ class Judging:
     index: int | None = None  # in this run's plan. In a salvage, `site` has the stuck run's
     parent_may_know_rows: bool = False  # it may have trained on the withheld ones, so only held-out rows score it
     judged: list[Judged] = field(default_factory=list)  # gets the unseen rows whose sums may leave the site
+    lacks: dict[Lack, Cause] = field(default_factory=dict)  # gets what could not be checked, and why
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
         task, objective = gradients.task, gradients.objective
-        weighted = self._readable(lambda: gradients.weighted_judging)
-        batches = [batch for batch, _ in weighted] or self._readable(lambda: gradients.judging)
-        withheld = _Rows(batches, gradients.judging_rows, [weights for _, weights in weighted])
-        heldout, filled = self._heldout(task), _Rows([])
-        if not self.training.hides(round(len(withheld) / gradients.repeats)):
-            wanted = math.ceil(self.training.least_rows / BATCH_ROWS)
-            filled = _Rows(self._readable(lambda: [*withheld.batches, *islice(gradients.batches, wanted)]))
+        withheld, heldout, filled = JudgedRows(), self._heldout(task), JudgedRows()
+        with self.noting("withheld"):
+            if self.training.hides(self.rows):
+                drawn = JudgedRows.of(gradients.judging_draws())
+                withheld = drawn.checked(gradients.judging_rows, len(gradients.cut.judging))
+        self._sift(gradients, objective, withheld, gradients.fault_in)
+        gradients.leave_unjudged(withheld.skipped | withheld.lost)
+        if withheld and (weighted := list(gradients.weighted_judging)):
+            withheld.batches, withheld.weights = map(list, zip(*weighted, strict=True))
+        if self.training.hides(self.rows) and not self.training.hides(round(len(withheld) / gradients.repeats)):
+            with self.noting("withheld"):
+                others = islice(gradients.batches, math.ceil(self.training.least_rows / BATCH_ROWS))
+                filled = JudgedRows.of(numbered([*withheld.batches, *others]))
+        for rows in heldout, filled:
+            self._sift(gradients, objective, rows)
         for name in self._each_model(gradients, withheld, heldout, filled):
             if withheld and not self._may_know(name):
-                guesses, own = self._guesses(objective, withheld), self._own(task, withheld)
+                guesses, own = self._guesses(objective, withheld), self._own(task, gradients.judging_rows)
                 with evaluating(self.model):
                     total, terms = gradients.judging_loss()
                     withheld.tried[name] = Trial(
@@ -112,32 +115,90 @@ class Judging:
 
     def by_heldout(self, gradients: TaskGradients) -> Withheld:
         """For a loop that has ended, and which alone knew its withheld rows."""
-        heldout = self._heldout(gradients.task)
+        self._sift(gradients, gradients.objective, heldout := self._heldout(gradients.task))
         for name in self._each_model(gradients, heldout):
             self._try(name, gradients.task, gradients.objective, heldout)
-        return self._sums(gradients, gradients.objective, _Rows([]), heldout, _Rows([]))
+        return self._sums(gradients, gradients.objective, JudgedRows(), heldout, JudgedRows())
 
     def by_loop(
         self,
-        gradients: Gradients,
+        gradients: Loop,
         task: Task | None,
         objective: Objective,
-        try_model: Callable[[], Generator[Any, None, Tried]],
+        try_model: Callable[[list[Any]], Generator[Any, None, Tried]],
     ) -> Generator[Any, None, Withheld]:
         """Held-out rows do not pass through the loop, so they judge only if it uses the model as the task would."""
-        withheld, heldout = _Rows(self._readable(lambda: gradients.judging)), self._heldout(task)
-        for name in self._each_model(gradients, withheld, heldout) if withheld else ():
-            if not self._may_know(name):
-                withheld.tried[name] = Trial(*(yield from try_model()))
-            if name == "average" and heldout and self._needs_the_loop(objective, withheld):
-                heldout.batches.clear()
-            if task and withheld.tried["average"].guesses:
-                self._try(name, task, objective, heldout)
-        return self._sums(gradients, objective, withheld, heldout, _Rows([]))
+        withheld, heldout = JudgedRows(), self._heldout(task)
+        with self.noting("withheld"):
+            if self.training.hides(self.rows):
+                withheld = JudgedRows.of(numbered(gradients.judging, keeps_size=True))
 
-    def _needs_the_loop(self, objective: Objective, rows: _Rows) -> bool:
+        def try_all() -> Iterator[Any]:
+            withheld.tried.clear()
+            for name in self._each_model(gradients, withheld) if withheld else ():
+                if not self._may_know(name):
+                    withheld.tried[name] = Trial(*(yield from try_model(withheld.batches)))
+
+        yield from try_all()
+        if not all(math.isfinite(each.loss) for name, each in withheld.tried.items() if name in RIVALS):
+            yield from self._sift_in_loop(gradients, withheld)
+            yield from try_all()
+        has_guesses = bool(withheld.tried and withheld.tried["average"].guesses)
+        for _ in self._each_model(gradients, names=["average"]) if has_guesses and heldout else ():
+            has_guesses = not self._needs_the_loop(objective, withheld)
+        if task and heldout and has_guesses:
+            self._sift(gradients, objective, heldout)
+            for name in self._each_model(gradients, withheld, heldout):
+                self._try(name, task, objective, heldout)
+        return self._sums(gradients, objective, withheld, heldout, JudgedRows())
+
+    @contextmanager
+    def noting(self, lack: Lack) -> Iterator[None]:
+        """An error within means that the site lacks this, and the fleet is told so."""
+        try:
+            yield
+        except Exception as error:
+            if is_device_error(error):
+                raise
+            self.lacks.setdefault(lack, error)
+
+    def _sift(
+        self,
+        gradients: Gradients,
+        objective: Objective,
+        rows: JudgedRows,
+        by_loss: Callable[[Any], Cause | None] | None = None,
+    ) -> None:
+        """By their losses, or by their guesses where the loss suits none of them."""
+
+        def by_plain_loss(batch: Any) -> Cause | None:
+            return None if math.isfinite(self._loss(objective, batch)) else NOT_FINITE
+
+        def by_guesses(batch: Any) -> Cause | None:
+            guessed = predictions(objective, self.model, [batch]) if objective.kind else []
+            return None if all(each.guesses.isfinite().all() for each in guessed) else NOT_FINITE
+
+        for name in self._each_model(gradients, names=RIVALS) if rows else ():
+            with evaluating(self.model):
+                rows.sift(name, by_loss or by_plain_loss, by_guesses)
+
+    def _sift_in_loop(self, loop: Loop, rows: JudgedRows) -> Iterator[Any]:
+        """A loop skips whole batches, and so does this. Only what the candidate alone fails on is searched."""
+        for name in self._each_model(loop, names=RIVALS):
+            failed = list[int]()
+            for drawn in rows.draws:
+                if (batch := drawn.batch) is not None and (yield from loop.fault_in(batch)) is not None:
+                    faults = Faults()
+                    yield from drawn.search(loop.fault_in, faults) if name == "final" else ()
+                    failed += faults or drawn.numbers.tolist()
+            if name == "average" and len(failed) == len(rows):  # the loop shows no loss
+                break
+            rows.fail(name, failed)
+
+    def _needs_the_loop(self, objective: Objective, rows: JudgedRows) -> bool:
         """Whether the average does worse on the rows as they are than in the loop, as when that scales them."""
-        tried = {"average": rows.tried["average"], "final": Trial(0.0, [], self._guesses(objective, rows))}
+        plain = dataclasses.replace(self, lacks={})._guesses(objective, rows)  # its batches need not suit the model
+        tried = {"average": rows.tried["average"], "final": Trial(0.0, [], plain)}
         if not all(each.guesses for each in tried.values()):
             return False
         sums = Summing(0, self.rows, len(rows), objective.kind, None).sums(tried)
@@ -149,27 +210,20 @@ class Judging:
     def _may_know(self, name: str) -> bool:
         return name == "parent" and self.parent_may_know_rows
 
-    def _readable(self, batches: Callable[[], Iterable[Any]]) -> list[Any]:
-        with suppress(Exception):
-            return list(batches()) if self.training.hides(self.rows) else []
-        return []
-
-    def _heldout(self, task: Task | None) -> _Rows:
+    def _heldout(self, task: Task | None) -> JudgedRows:
         """The fleet's `heldout()` changes no decision."""
-        with suppress(Exception), random_state_kept():
-            if task and task.has_site_heldout and (data := task.site_heldout(self.site)) is not None:
-                if (count := row_count(data)) > MOST_HELDOUT and not isinstance(data, IterableDataset):
-                    data = Subset(data, [place * count // MOST_HELDOUT for place in range(MOST_HELDOUT)])
-                size = min(BATCH_ROWS, max(2, math.ceil(count / HELDOUT_PARTS)))
-                rows = _Rows(self._readable(lambda: islice(in_order(data, size), MOST_HELDOUT // size)), data)
-                return rows if self.training.hides(len(rows)) else _Rows([])
-        return _Rows([])
+        with self.noting("heldout"), random_state_kept():
+            if task and task.has_site_heldout and self.training.hides(self.rows):
+                data = task.site_heldout(self.site)
+                if data is not None and self.training.hides(len(rows := JudgedRows.held_out(data))):
+                    return rows
+        return JudgedRows()
 
-    def _each_model(self, gradients: Gradients, *sets: _Rows) -> Iterator[str]:
+    def _each_model(self, gradients: Gradients, *sets: JudgedRows, names: Iterable[str] = ()) -> Iterator[str]:
         """All meet the same noise. What was tried is dropped if the site's own code blows up the weights."""
         gradients.shift.adjust(self.adjusts)
-        for name, state in self.states.items():
-            load_state(self.model, state)
+        for name in (each for each in names or self.states if each in self.states):
+            load_state(self.model, self.states[name])
             norm = Norm([*self.model.parameters()])
             size = norm() + 1
             with random_state_kept():
@@ -180,40 +234,55 @@ class Judging:
                     each.tried.clear()
                 return
 
-    def _try(self, name: str, task: Task, objective: Objective, rows: _Rows) -> None:
-        if not rows:
+    def _try(self, name: str, task: Task, objective: Objective, rows: JudgedRows) -> None:
+        if not self.training.hides(len(rows)) or not rows:
             return
-        model, losses = self.model, list[float]()
-        with suppress(Exception), evaluating(model), in_spreads(model):
-            losses = [objective.loss(model, for_model(batch, model)).item() for batch in rows.batches]
+        losses = list[float]()
+        with tolerated(), evaluating(self.model):
+            losses = [self._loss(objective, batch) for batch in rows.batches]
         loss = sum(each * rows_in(batch) for each, batch in zip(losses, rows.batches, strict=False)) / len(rows)
         rows.tried[name] = Trial(
-            loss if losses else math.nan, losses, self._guesses(objective, rows), self._own(task, rows)
+            loss if losses else math.nan, losses, self._guesses(objective, rows), self._own(task, rows.as_data())
         )
 
-    def _guesses(self, objective: Objective, rows: _Rows) -> list[Prediction]:
-        with suppress(Exception), evaluating(self.model):
+    def _loss(self, objective: Objective, batch: Any) -> float:
+        with in_spreads(self.model):
+            return objective.loss(self.model, for_model(batch, self.model)).item()
+
+    def _guesses(self, objective: Objective, rows: JudgedRows) -> list[Prediction]:
+        with self.noting("guesses"), evaluating(self.model):
             if objective.kind and predicts_targets(objective, self.model, rows.batches[0]):
                 return list(predictions(objective, self.model, rows.batches, ranked=True))
         return []
 
-    def _own(self, task: Task, rows: _Rows) -> list[float]:
+    def _own(self, task: Task, data: Data | None) -> list[float]:
         """The headline, if the task computes it: on all of the rows, and then on each part."""
-        if not ((metrics := task.metrics) and (chosen := self.training.metric) and (data := rows.data) is not None):
+        if not ((metrics := task.metrics) and (chosen := self.training.metric) and data is not None):
             return []
-        model = copy.deepcopy(self.model).cpu() if next(self.model.parameters()).is_cuda else self.model
+        model, count = host_copy(self.model), row_count(data)
 
-        def value(places: range | None) -> float:
-            with suppress(Exception), evaluating(model):
-                return float(metrics(model, _as_given(data, places))[chosen.name])
+        def computed(places: range | None) -> Mapping[str, Any]:
+            with evaluating(model):
+                try:
+                    return metrics(model, as_given(data, places))
+                except AttributeError:
+                    with tolerated():
+                        return metrics(model, of_own_class(as_given(data, places)))
+                    raise
+
+        def of_part(part: int) -> float:
+            with tolerated():
+                return float(computed(range(part * count // OWN_PARTS, (part + 1) * count // OWN_PARTS))[chosen.name])
             return math.nan
 
-        count, whole = row_count(data), value(None)
-        parts = (range(part * count // OWN_PARTS, (part + 1) * count // OWN_PARTS) for part in range(OWN_PARTS))
-        return [whole, *(value(part) if math.isfinite(whole) else math.nan for part in parts)]
+        with self.noting("metric"):
+            if count and chosen.name in (found := computed(None)):
+                whole = float(found[chosen.name])
+                return [whole, *(of_part(part) if math.isfinite(whole) else math.nan for part in range(OWN_PARTS))]
+        return []
 
     def _sums(
-        self, gradients: Gradients, objective: Objective, withheld: _Rows, heldout: _Rows, filled: _Rows
+        self, gradients: Gradients, objective: Objective, withheld: JudgedRows, heldout: JudgedRows, filled: JudgedRows
     ) -> Withheld:
         chosen, wanted, none = self.training.metric, gradients.shift.adjust(self.adjusts), Withheld(self.rows, 1)
         is_uneven = spreads_of(self.model).are_uneven and (
@@ -222,8 +291,13 @@ class Judging:
         site = self.site.index if self.index is None else self.index
         summing = partial(Summing, site, self.rows, kind=objective.kind, chosen=chosen, goes_by_loss=is_uneven)
         sums = none
+        named: dict[Lack, JudgedRows] = {"withheld": withheld, "heldout": heldout}
+        for lack, rows in named.items():
+            if len({math.isfinite(each.loss) for name, each in rows.tried.items() if name in RIVALS}) > 1:
+                self.lacks[lack] = NOT_FINITE  # both could score them a moment ago
+                rows.tried.clear()
         if gradients.doubt in MISLEADING:  # they would favour whichever model knows them by heart
-            withheld = filled = _Rows([])
+            withheld = filled = JudgedRows()
         if withheld.tried:
             unseen = summing(
                 max(1, round(len(withheld) / gradients.repeats)),
@@ -245,18 +319,23 @@ class Judging:
         held = summing(len(heldout)).sums(heldout.tried) if heldout.tried else none
         if held.final:
             self.judged.append(Judged(summing(len(heldout)), heldout.tried))
-        return replace(sums, heldout=held if held.final else None)
+        sets = withheld, heldout
+        return replace(
+            sums,
+            heldout=held if held.final else None,
+            skipped_rows=sum(len(each.skipped) for each in sets),
+            lost=self.rows * max(each.lost_share for each in (*sets, filled)),
+            gaps=tuple(Gap(site, lack) for lack in self._lacking(sums, held, sets)),
+        )
 
-
-def _as_given(data: Data, places: Sequence[int] | None) -> Data:
-    """These rows, or all. A task's metrics may reach into its tensors, so those stay tensors."""
-    while type(data) is Subset:
-        places = data.indices if places is None else [data.indices[place] for place in places]
-        data = data.dataset
-    if places is None:
-        return unguarded(data)
-    if isinstance(data, Table) and len(batch := data.take(torch.tensor(list(places)))) == 2:
-        return Rows(*batch)
-    if type(whole := unguarded(data)) is TensorDataset:
-        return TensorDataset(*whole[torch.tensor(list(places))])
-    return Subset(whole, list(places))
+    def _lacking(self, sums: Withheld, held: Withheld, sets: Iterable[JudgedRows]) -> list[Lack]:
+        lacks, chosen = dict(self.lacks), self.training.metric
+        if not any(each.final and each.headline(chosen) != chosen for each in (sums, held)):
+            lacks.pop("metric", None)  # it is one of the usual scores
+        for rows in sets:
+            if rows.lost:
+                lacks["finite"] = NOT_FINITE
+            own = [each.own[0] for name, each in rows.tried.items() if each.own and name in RIVALS]
+            if len({*map(math.isfinite, own)}) > 1:
+                lacks["metric"] = NOT_FINITE
+        return list(lacks)

@@ -1,28 +1,46 @@
 """The gradients and withheld losses that a site with a task gives its aligner."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import cached_property
+from itertools import islice
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.utils.data import IterableDataset, Subset
 
-from skerry.data.batches import Data, for_model, in_order, row_count, shuffled, take
+from skerry.data.batches import Data, for_model, row_count, shuffled, take
+from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
+from skerry.data.sifting import (
+    NOT_FINITE,
+    Cause,
+    Drawn,
+    Faults,
+    cause_of,
+    numbered,
+    shuffled_draws,
+    unusable,
+    with_draw,
+)
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.gradient_mean import are_finite
 from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
+from skerry.tasks.undo import modes_kept
+from skerry.validation.reading import Indexes
 from skerry.validation.sample import BatchSample
 from skerry.validation.split import Withholding
 
 PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
+MOST_FAILURES = 8  # batches in a row of which no row can be used, before a site gives up on one gradient
 
 Sampled = Callable[[], Iterator[Any]]  # the batches that stand in for a stream's withheld rows
 
@@ -31,7 +49,7 @@ class TaskGradients:
     """`data` is all of the site's rows, of which it must train only on `training_rows`.
 
     The loss is the task's own or the plain one, which is calibrated for the pooled rows, unless the fleet finds that
-    the task wants it adjusted. No batch has more than `batch_rows`. One that fails goes to `on_error`.
+    the task wants it adjusted. No batch has more than `batch_rows`. A row that breaks one goes to `on_error`.
     """
 
     def __init__(
@@ -45,10 +63,12 @@ class TaskGradients:
     ) -> None:
         self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
         self.cut = (withholding or Withholding(site)).cut(data)
-        self.training_rows, self._steering = self.cut.training(data), Subset(data, self.cut.steering.tolist())
+        self.training_rows = self.cut.training(data)
+        self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
+        self._unjudged: Collection[int] = ()
         self.judging_rows = Subset(data, self.cut.evenly.tolist())
         self.is_stream, self.doubt = isinstance(data, IterableDataset), self.cut.doubt
-        self._batches: Iterator[Any] | None = None
+        self._batches: Iterator[tuple[Drawn, Any]] | None = None
         self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
         self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
@@ -69,15 +89,17 @@ class TaskGradients:
         count, rows = self.batching(wanted)
         if self._batches is None or self._rows != rows:
             self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)
-            self._batches = self.sample.others() or shuffled(self.training_rows, rows, seed)
+            self._batches = self.sampled_draws() or shuffled_draws(self.training_rows, rows, seed)
         self._model.zero_grad()
         for _ in range(count):
             try:
-                loss = self.backward(next(self._batches))
+                loss, skipped = self.next_gradient(self._batches)
             except Exception as error:
-                self._batches = None  # the error may have ended the iterator
+                self._batches = None  # reading has failed, which may have ended the iterator
                 return self.on_error(error)
-            if not aligner.add_gradient(self._rows, loss):
+            if loss is None:
+                return
+            if not aligner.add_gradient(max(1, self._rows - skipped), loss):
                 self.on_error("its gradient is missing, NaN or infinite")
             if not has_time():
                 return
@@ -88,36 +110,74 @@ class TaskGradients:
         return count, self._sampled_rows or rows // count
 
     def backward(self, batch: Any) -> float:
-        """Adds its gradient to `.grad`. Returns its loss, or NaN if no rows are withheld to compare that with."""
+        """Adds its gradient to `.grad`. Returns its loss."""
         with torch.enable_grad():
             torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch)))
         keeper.add_gradient(self._model)
-        return math.nan if self._sampled_rows else loss.item()
+        return loss.item()
+
+    def sampled_draws(self) -> Iterator[tuple[Drawn, Any]] | None:
+        """A stream's batches, if the sample holds all of them."""
+        return map(with_draw, others) if (others := self.sample.others()) else None
+
+    def next_gradient(self, draws: Iterator[tuple[Drawn, Any]]) -> tuple[float | None, int]:
+        """`backward` on the next batch that has usable rows, and the number of its others. Only reading raises."""
+        loss = math.nan
+
+        def attempt(batch: Any) -> Cause | None:
+            nonlocal loss
+            self._model.zero_grad()
+            loss, gradients = self.backward(batch), (each.grad for each in self._model.parameters())
+            is_sound = are_finite(each for each in gradients if each is not None)
+            return None if is_sound and math.isfinite(loss) else NOT_FINITE
+
+        for drawn, batch in islice(draws, MOST_FAILURES):
+            faults = Faults()
+            if (cause := cause_of(attempt, batch)) is not None:
+                self.on_error(cause)
+                if (faults := drawn.faults(attempt)) and (rest := drawn.without(faults).batch) is not None:
+                    cause = cause_of(attempt, rest)
+            if cause is None:
+                return math.nan if self._sampled_rows else loss, len(faults)  # no withheld loss to compare it with
+        self._model.zero_grad()
+        return None, 0
+
+    def usable(self, drawn: Drawn) -> Any:
+        """Its batch without the rows that the model cannot score, or None."""
+        return None if (faults := unusable([drawn], self.fault_in)) is None else drawn.without(faults).batch
+
+    def fault_in(self, batch: Any) -> Cause | None:
+        return None if math.isfinite(self._scored(batch)) else NOT_FINITE
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the rows that steer the passes, with their number."""
-        return self._any_loss(self._steering, self.sample.__iter__)
+        steering = self.cut.steering, self.sample.__iter__
+        total, count = self._summed_loss(*steering, self._unsteering or ())
+        if self._unsteering is None and count and math.isfinite(total):
+            self._unsteering = {}
+        elif self._unsteering is None and (faults := unusable(self._draws(*steering), self.fault_in)):
+            self._unsteering = faults
+            return self.withheld_loss()
+        return total, count
+
+    def leave_unjudged(self, numbers: Collection[int]) -> None:
+        """Of the rows in `judging_draws`, until the next call."""
+        self._unjudged = numbers
+        self.judging_rows = Subset(self._data, [row for row in self.cut.evenly.tolist() if row not in numbers])
+
+    def judging_draws(self) -> list[Drawn]:
+        """All rows that may judge."""
+        return self._draws(self.cut.judging, self.sample.judging)
 
     def judging_loss(self) -> tuple[float, int]:
-        return self._any_loss(self.judging_rows, self.sample.judging)
-
-    def _any_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
-        """Some losses work only in training mode, with gradients."""
-        with suppress(Exception):
-            return self._summed_loss(rows, sampled)
-        set_modes(self._model, dropout=False)
-        try:
-            with torch.enable_grad():
-                return self._summed_loss(rows, sampled)
-        except Exception as error:
-            self.on_error(error)
-            return 0.0, 0
+        return self._summed_loss(self.cut.evenly, self.sample.judging, self._unjudged)
 
     def judging_parts(self) -> list[float]:
         """The loss of each few judging rows, or none if it needs whole batches. It may compare two rows."""
-        with suppress(Exception):
-            parts = in_order(self.judging_rows, max(2, math.ceil(row_count(self.judging_rows) / PARTS)))
-            return [self._loss(batch).item() for batch in (self.judging if self._sampled_rows else parts)]
+        with tolerated():
+            size = max(2, math.ceil(row_count(self.judging_rows) / PARTS))
+            parts = self._draws(self.cut.evenly, self.sample.judging, self._unjudged, size)
+            return [self._scored(batch) for batch in _batches_of(parts)]
         return []
 
     @property
@@ -131,12 +191,13 @@ class TaskGradients:
 
     @property
     def judging(self) -> Iterator[Any]:
-        return self._batches_of(self.judging_rows, self.sample.judging)
+        return _batches_of(self._draws(self.cut.evenly, self.sample.judging, self._unjudged))
 
     @property
     def weighted_judging(self) -> Iterator[tuple[Any, Tensor]]:
         """Batches with more of the rare classes, each with its rows' weights. A stream has none."""
-        rows, weights = torch.from_numpy(self.cut.judging), torch.from_numpy(self.cut.weights)
+        kept = ~np.isin(self.cut.judging, list(self._unjudged))
+        rows, weights = torch.from_numpy(self.cut.judging[kept]), torch.from_numpy(self.cut.weights[kept])
         for some, their in zip(
             torch.split(rows, self._batch_rows), torch.split(weights, self._batch_rows), strict=True
         ):
@@ -152,17 +213,32 @@ class TaskGradients:
     def batches(self) -> Iterator[Any]:
         return shuffled(self.training_rows, min(self._batch_rows, row_count(self.training_rows)), (self._site.seed,))
 
-    def _batches_of(self, rows: Data, sampled: Sampled) -> Iterator[Any]:
-        """Of equal size."""
+    def _draws(self, rows: Indexes, sampled: Sampled, without: Collection[int] = (), size: int = 0) -> list[Drawn]:
+        """By default, of equal size."""
         if self._sampled_rows:
-            return sampled()
-        count = row_count(rows)
-        return in_order(rows, math.ceil(count / math.ceil(count / self._batch_rows)) if count else 1)
+            return [each.without(without) for each in numbered(sampled())]
+        if not (count := len(rows := rows[~np.isin(rows, list(without))])):
+            return []
+        size = size or math.ceil(count / math.ceil(count / self._batch_rows))
+        return [Drawn.of(self._data, some) for some in torch.split(torch.from_numpy(rows), size)]
 
-    def _summed_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
-        losses = [self._loss(batch).item() for batch in self._batches_of(rows, sampled)]
-        count = len(losses) if self._sampled_rows else row_count(rows)
-        return count * math.fsum(losses) / max(1, len(losses)), count
+    def _summed_loss(self, rows: Indexes, sampled: Sampled, without: Collection[int]) -> tuple[float, int]:
+        draws = self._draws(rows, sampled, without)
+        try:
+            losses = [self._scored(batch) for batch in _batches_of(draws)]
+        except Exception as error:
+            self.on_error(error)
+            return 0.0, 0
+        count = len(losses) if self._sampled_rows or not losses else sum(len(each.numbers) for each in draws)
+        return count * sum(losses) / max(1, len(losses)), count
+
+    def _scored(self, batch: Any) -> float:
+        """Some losses work only in training mode, with gradients."""
+        with tolerated():
+            return self._loss(with_draw(batch)[1]).item()
+        with modes_kept(self._model), torch.enable_grad():
+            set_modes(self._model, dropout=False)
+            return self._loss(batch).item()
 
     @cached_property
     def objective(self) -> Objective:
@@ -172,3 +248,7 @@ class TaskGradients:
         objective = self.objective
         with self.shift.applied(), in_spreads(self._model):
             return objective.loss(self._model, for_model(batch, self._model))
+
+
+def _batches_of(draws: list[Drawn]) -> Iterator[Any]:
+    return (batch for each in draws if (batch := each.batch) is not None)

@@ -33,7 +33,7 @@ class Norms:
         self._layers = {prefix: layer for prefix, layer in layers.items() if prefix + "running_var" not in held}
         self.means = {prefix + "running_mean" for prefix in self._layers}
         self.variances = {prefix + "running_var" for prefix in self._layers}
-        self._seen: dict[str, list[Tensor]] = {}
+        self._seen: dict[str, list[tuple[int, Tensor]]] = {}  # each batch's errors, after its number of values
 
     @contextmanager
     def watched(self) -> Iterator[None]:
@@ -49,7 +49,9 @@ class Norms:
         """
         errors, seen, self._seen = {}, self._seen, {}
         for prefix, batches in seen.items():
-            errors[prefix + "running_mean"], errors[prefix + "running_var"] = torch.stack(batches).mean(0)
+            if sound := [(count, each) for count, each in batches if each.isfinite().all()]:  # others were skipped
+                mean = torch.stack([count * each for count, each in sound]).sum(0) / sum(count for count, _ in sound)
+                errors[prefix + "running_mean"], errors[prefix + "running_var"] = mean
         return errors
 
     def _see(self, prefix: str, layer: BatchNorm, arguments: tuple[Tensor, ...]) -> None:
@@ -60,7 +62,7 @@ class Norms:
         values = arguments[0].detach().float().movedim(1, -1).flatten(0, -2) - layer.running_mean
         shift, square = values.mean(0) / deviation, values.square().mean(0) / deviation.square()
         errors = [-shift.clamp(-MOST_CHANGE, MOST_CHANGE) * deviation, 1 - square.clamp_max(MOST_CHANGE)]
-        self._seen.setdefault(prefix, []).append(torch.stack(errors))
+        self._seen.setdefault(prefix, []).append((len(values), torch.stack(errors)))
 
 
 def _trains(layer: nn.Module) -> bool:

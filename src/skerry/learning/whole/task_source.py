@@ -4,7 +4,6 @@ import math
 import zlib
 from collections.abc import Generator, Iterator
 from contextlib import suppress
-from functools import cached_property
 from itertools import islice
 from typing import Any
 
@@ -13,13 +12,16 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.data.batches import row_count, take
+from skerry.data.batches import row_count
 from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
+from skerry.data.sifting import Drawn, numbered
+from skerry.errors import BadInput
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
-from skerry.learning.whole.rows import batches, labels_of
+from skerry.learning.whole.rows import draws, labels_of
+from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
 
@@ -37,15 +39,16 @@ def task_fit(
     chances: Tensor | None = None,
 ) -> Fit | None:
     """On rows that train, so that it shows as soon as the model begins to learn them."""
-    with tolerated(), gradients.shift.applied():
-        batch_rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
-        count = math.ceil(row_count(gradients.training_rows) / batch_rows)
-        drawn = batches(gradients.training_rows, batch_rows, seed, chances)
-        some = gradients.sample if gradients.is_stream else islice(drawn, count)
+    with tolerated(), evaluating(model), gradients.shift.applied():
+        rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
+        count = math.ceil(row_count(gradients.training_rows) / rows)
+        drawn = (each for each, _ in draws(gradients.training_rows, rows, seed, chances))
+        some = map(gradients.usable, numbered(gradients.sample) if gradients.is_stream else islice(drawn, count))
         steering = torch.from_numpy(gradients.cut.steering)
-        spread = steering[:: len(steering) // batch_rows + 1]
-        unseen = take(gradients.judging_rows.dataset, spread) if len(spread) else None
-        return fit_of(gradients.objective, model, some, least_rows, unseen=unseen)
+        unseen = gradients.usable(Drawn.of(gradients.judging_rows.dataset, steering[:: len(steering) // rows + 1]))
+        return fit_of(
+            gradients.objective, model, (each for each in some if each is not None), least_rows, unseen=unseen
+        )
     return None
 
 
@@ -56,42 +59,49 @@ class TaskSource:
         self._gradients, self.shift = gradients, gradients.shift
         self._is_balanced = metric is not None and metric.name == "balanced_accuracy"
         self._model, self._site = model, site
-        self._batches: Iterator[Any] | None = None
+        self._batches: Iterator[tuple[Drawn, Any]] | None = None
         self._chances: Tensor | None = None
+        self._classes: dict[int, int] | None = None
+        self._labels: Tensor | None = None
         self._batch_rows = self._visit = 0
 
-    @cached_property
+    @property
     def classes(self) -> dict[int, int]:
-        counts = [] if self._labels is None else self._labels.bincount().tolist()
-        return {label: rows for label, rows in enumerate(counts) if rows}
+        """Labels that cannot be read are tried again, and meanwhile the site sends no gradient."""
+        try:
+            self._classes = self._counted() if self._classes is None else self._classes
+        except Exception as error:
+            self.on_error(error)
+        return self._classes or {}
 
     def on_error(self, cause: Exception | str) -> None:
         self._gradients.on_error(cause)
 
     def begin_pass(self, steering: Steering, rows: int) -> int:
-        gradients = self._gradients
-        if not (rows := min(rows, row_count(gradients.training_rows))):
+        gradients, classes = self._gradients, self.classes
+        if self._classes is None or not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
         count, self._batch_rows = gradients.batching(rows)
         self._visit = visit_of(steering)
-        has_worths = self._labels is not None and max(self.classes) < len(steering.worths)
+        has_worths = self._labels is not None and max(classes) < len(steering.worths)
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
             self._chances = torch.tensor(steering.worths)[self._labels] if has_worths else None
-            sampled = gradients.sample.others()
-            self._batches = sampled or batches(gradients.training_rows, self._batch_rows, seed, self._chances)
+            sampled = gradients.sampled_draws()
+            self._batches = sampled or draws(gradients.training_rows, self._batch_rows, seed, self._chances)
         return count * self._batch_rows
 
     def backward(self) -> Generator[Any, None, Loss]:
         yield from ()
         assert self._batches is not None
         try:
-            loss = self._gradients.backward(next(self._batches))
+            loss, skipped = self._gradients.next_gradient(self._batches)
         except Exception as error:
-            self._batches = None  # the error may have ended the iterator
+            self._batches = None  # reading has failed, which may have ended the iterator
             self.on_error(error)
             return Loss()
-        return Loss(loss * self._batch_rows, self._batch_rows)
+        rows = 0 if loss is None else max(1, self._batch_rows - skipped)
+        return Loss((loss or 0.0) * rows, rows)
 
     def steering_loss(self) -> Generator[Any, None, Loss]:
         yield from ()
@@ -108,11 +118,12 @@ class TaskSource:
         found = task_fit(self._gradients, self._model, least_rows, seed, self._batch_rows, self._chances)
         return found and replace(found, visit=self._visit)
 
-    @cached_property
-    def _labels(self) -> Tensor | None:
-        """Of the rows that train, if all classes are to count alike. A task's own loss may see to that already."""
+    def _counted(self) -> dict[int, int]:
+        """The rows that train, if all classes are to count alike. A task's own loss may see to that already."""
         gradients = self._gradients
         if self._is_balanced and gradients.task.loss is None and not gradients.is_stream:
-            with suppress(Exception):  # the batches report what is wrong with the rows
-                return labels_of(gradients.training_rows).long() if gradients.objective.kind == "classes" else None
-        return None
+            with suppress(BadInput):  # there are several labels a row
+                if gradients.objective.kind == "classes":
+                    self._labels = labels_of(gradients.training_rows).long()
+        counts = [] if self._labels is None else self._labels[self._labels >= 0].bincount().tolist()
+        return {label: rows for label, rows in enumerate(counts) if rows}

@@ -18,6 +18,8 @@ the others can show it. So the gain has to cover a bound, both for the absent si
 It must also cover the parent's classes that no judge has, whether their sites are down or retired or they did not
 occur. Each counts as one class among all, and loses what made rows of it lose.
 
+Rows that only the candidate cannot score are in no sum. They count as wholly lost, so no site has a veto.
+
 A plain worst case would refuse every gain under 5 points with 5% of the sites dead. This bound asks nothing then, and
 33 points where one site of four is missing.
 """
@@ -41,6 +43,8 @@ from skerry.formats.withheld import Paired, Withheld
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
 FORGETS = "its last model may have lost a class that its parent knew, and that no site could judge"
+BREAKS = "its last model gives NaN or infinity on rows that the average can score, and gains too little on the others"
+UNHEARD = "its last model showed no gain, but sites that might have shown one did not score it"
 
 TRAILING = -1.0  # standard errors by which the headline may fall, whatever the loss says
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
@@ -67,13 +71,16 @@ class Standing(NamedTuple):
     traced: int = 0  # and this is the weight with which its gossip or the parent has shaped that
     own_scores: OwnScores = OwnScores()
     has_gossiped: bool = True  # so its own model knew what the others taught
+    is_unread: bool = False  # it could not read some of the rows that judge, and may yet
+    has_gap: bool = False  # or it could not check something else
 
 
 class Verdict(NamedTuple):
     ships: bool
     trouble: str | None = None  # why it does not ship, if that is not for lack of a gain
     is_clear: bool = False  # its gain is beyond chance, on rows that did not train
-    is_open: bool = False  # the sites that have not scored could turn it round
+    is_open: bool = False  # the sites that have not scored, or could not read all of their rows, could turn it round
+    is_unjudged: bool = False  # it is refused for what nobody could check, and not for what the judges found
 
 
 class _Recalls(NamedTuple):
@@ -87,30 +94,36 @@ class _Recalls(NamedTuple):
 def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], retired: int = 0) -> Verdict:
     """`sums` are those of the sites that have scored, `chosen` is the plan's metric, and `retired` a weight."""
     if 2 * sum(each.weight for each in sites if each.has_scored) <= sum(each.weight for each in sites):
-        return Verdict(False, UNSCORED, is_open=True)
+        return Verdict(False, UNSCORED, is_open=True, is_unjudged=True)
     heldout = sums.heldout if sums.heldout and _may_judge(sums.heldout, sums) else None
     gains, is_clear = _gains(sums, heldout, chosen)
     witness = heldout if heldout and _is_suspect(sums) else sums
-    unheard = [not each.has_scored for each in sites]
     unseen = [not (each.has_scored or each.has_finished) for each in sites]
     stakes = _stakes(witness, chosen, sites, are_heldout=witness is heldout)
     margins = _readings_margin(witness, chosen, sites, unseen, stakes), _classes_margin(witness, chosen, sites, unseen)
     is_covered, is_kept = min(margins) >= 0, _parents_margin(sums, witness, chosen, sites, retired) >= 0
-    is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
-    ships, trouble = gains and is_covered and is_kept, FORGETS if is_covered else UNCOVERED
-    return Verdict(ships, trouble if gains and not ships else None, ships and is_clear, is_open and any(unheard))
+
+    def could_turn(away: Sequence[bool]) -> bool:
+        return any(away) and _readings_margin(witness, chosen, sites, away, either_way=True) < 0
+
+    is_open = could_turn([not each.has_scored or each.is_unread for each in sites]) or (gains and not is_covered)
+    troubles = {BREAKS: _lost_margin(sums, witness, chosen) < 0, UNCOVERED: not is_covered, FORGETS: not is_kept}
+    trouble = next(filter(troubles.get, troubles), None) if gains or troubles[BREAKS] else None
+    if gains and not trouble:
+        return Verdict(True, None, is_clear and not could_turn([each.has_gap for each in sites]), is_open)
+    is_unjudged = could_turn([each.has_gap or (each.has_finished and not each.has_scored) for each in sites])
+    is_unjudged = trouble == UNCOVERED or (not trouble and is_unjudged)
+    return Verdict(False, trouble or (UNHEARD if is_open or is_unjudged else None), False, is_open, is_unjudged)
 
 
 def _gains(sums: Withheld, heldout: Withheld | None, chosen: Metric | None) -> tuple[bool, bool]:
     """Whether the judges gain, and whether clearly."""
-    if sums.final and not math.isfinite(sums.final.loss):
-        return False, False
     if heldout and not TRAILING <= (lead := _headline_lead(heldout, chosen)) <= CLEARLY:
-        return lead > 0, lead > 0
+        return lead > 0, lead > 0 and not _lacks_headline(heldout, chosen)
     if heldout and _is_suspect(sums):
         return _passes(heldout.lead, heldout.effective_rows, sums.saving), False
     vote, counts = sums.vote, bool(sums.final and not (sums.stands_in and sums.vote.rows))
-    is_fair = not (counts and sums.sampled_rows)
+    is_fair = not (counts and (sums.sampled_rows or _lacks_headline(sums, chosen)))
     lead = _headline_lead(sums, chosen) if counts and sums.final and (sums.final.tally or sums.own_weight) else 0
     if lead > CLEARLY or (lead < TRAILING and not sums.wanted):
         return lead > 0, lead > 0 and is_fair
@@ -134,7 +147,8 @@ def _passes(lead: Paired, rows: float, saving: float, least_doubt: float = 0.0) 
 def _headline_lead(sums: Withheld, chosen: Metric | None) -> float:
     """In standard errors. Rare faults hardly move the usual headline, so a clear change in them can outweigh it."""
     metric = sums.headline(chosen)
-    if not (sums.own_weight or (sums.final and sums.final.tally and sums.final.tally.kind != "quantities")):
+    has_recalls = sums.final and sums.final.tally and sums.final.tally.kind != "quantities"
+    if _lacks_headline(sums, chosen) or not (sums.own_weight or has_recalls):
         return sums.lead.standard_errors
     lead = sums.lead_over(sums.average, metric, is_own=bool(sums.own_weight))
     if not chosen and metric.name == "accuracy":
@@ -142,6 +156,17 @@ def _headline_lead(sums: Withheld, chosen: Metric | None) -> float:
         lead = rare if abs(rare.total) - CLEARLY * rare.error > abs(lead.total) else lead
     is_flattered = sums.wanted and not sums.own_weight
     return Paired(lead.total - MIX_POINTS * bool(is_flattered), lead.squares).standard_errors
+
+
+def _lacks_headline(sums: Withheld, chosen: Metric | None) -> bool:
+    """The loss then decides. The user asked for that to be lowered, and chose against the usual score."""
+    return chosen is not None and sums.headline(chosen) != chosen
+
+
+def _lost_margin(sums: Withheld, witness: Withheld, chosen: Metric | None) -> float:
+    """By how much the gain on the other rows exceeds the loss of those that only the candidate cannot score."""
+    share, (gain, most, slight) = sums.lost / (sums.weight or 1), _gain(witness, chosen, counts_rare=True)
+    return (1 - share) * max(0.0, gain) + slight - most * share
 
 
 def _may_judge(heldout: Withheld, sums: Withheld) -> bool:
@@ -278,7 +303,8 @@ def _gain(sums: Withheld, chosen: Metric | None, *, counts_rare: bool) -> tuple[
     """With the most that a site can lose and a risk of no account: all in points, or else as shares of the loss."""
     final, average = (sums.scores(each, chosen) for each in (sums.final, sums.average))
     name = sums.headline(chosen).name
-    if name not in (*IN_POINTS, "f1") or sums.own_weight or (sums.stands_in and sums.vote.rows):
+    is_own = sums.own_weight or _lacks_headline(sums, chosen)
+    if name not in (*IN_POINTS, "f1") or is_own or (sums.stands_in and sums.vote.rows):
         return sums.saving, FORGOTTEN_LOSS, SLIGHT_SHARE
     names = {name, _BALANCED.name} & final.keys() if counts_rare else {name}
     return max(final[each] - average[each] for each in names), 100 - min(0.0, average[name]), SLIGHT_POINTS

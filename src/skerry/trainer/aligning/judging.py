@@ -1,5 +1,6 @@
 """Has a site's task, or a user's loop, judge a candidate."""
 
+import sys
 from collections.abc import Generator
 from contextlib import suppress
 from functools import partial
@@ -8,7 +9,7 @@ from typing import Any
 from torch import nn
 
 from skerry.fleet.bundle import Bundle
-from skerry.formats.withheld import Withheld
+from skerry.formats.withheld import LACKS, Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.objective import Objective
@@ -44,6 +45,9 @@ def judge(
     if {"parent", "final"} <= states.keys():
         steps = with_made_rows(steps, bundle, model, gradients, states)
     sums = yield from steps
+    for lack, cause in judging.lacks.items():
+        with suppress(OSError):
+            print(f"skerry: judging the correction, this site {LACKS[lack]}: {cause!r}", file=sys.stderr)
     keep_evidence(bundle, judging.judged, states.get("final"))
     return sums
 
@@ -52,7 +56,8 @@ def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator
     if isinstance(gradients, TaskGradients):
         return judging.by_task(gradients)
     model, task, objective = judging.model, None, Objective(None)
-    with suppress(Exception):
-        task = site_task(bundle)
-        objective = task.objective(model, task.site_data(judging.site))
+    with judging.noting("task"):
+        data = (task := site_task(bundle)).site_data(judging.site)
+        with judging.noting("guesses"):
+            objective = task.objective(model, data)
     return (yield from judging.by_loop(gradients, task, objective, partial(loop_guesses, model, gradients, objective)))

@@ -21,9 +21,11 @@ from torch.utils.data import TensorDataset
 
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, rows_in
+from skerry.data.sifting import NOT_FINITE, Cause
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.modes import set_modes
+from skerry.learning.align.task_gradients import MOST_FAILURES
+from skerry.learning.gradient_mean import are_finite
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.retention import keeper
 from skerry.learning.whole.task_source import visit_of
@@ -32,6 +34,7 @@ from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
+from skerry.trainer.aligning.loop_modes import ScoringModes
 from skerry.trainer.aligning.loop_outputs import LoopOutputs
 from skerry.trainer.aligning.loop_rows import WithheldBatches
 from skerry.trainer.optimizers import OptimizerWatch
@@ -76,8 +79,8 @@ class LoopGradients:
         self._withheld, self._schedules, self.shift, self.on_error = withheld, schedules, shift, on_error
         training = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
         self.batches: Iterator[Any] = (keeper.see(loop.model, batch) for batch in training)
-        self._losses = LossWatch()
-        self._checked: list[list[Any]] = []
+        self._losses, self._modes = LossWatch(), ScoringModes(loop.model)
+        self._has_steered = False
         self.task: Callable[[], Task] | None = None  # which says what the outputs mean. Without it, no `fit`
         self._is_measurable, self._visit = True, 0
         loop.watch.forget_gradients()
@@ -94,7 +97,11 @@ class LoopGradients:
 
     @cached_property
     def judging(self) -> list[Any]:
-        return list(self._readable(self._withheld.judging()))
+        """Raises if most cannot be read, so that they are read again."""
+        batches = [*self._withheld.judging()]
+        if 2 * len(errors := [each for each in batches if isinstance(each, OSError)]) > len(batches):
+            raise errors[0]
+        return list(self._readable(batches))
 
     @property
     def repeats(self) -> float:
@@ -108,20 +115,18 @@ class LoopGradients:
         """This pass's gradients, and then the losses on withheld rows that the aligner wants."""
         if self.absence:
             return
-        wanted_rows = aligner.wanted_rows
+        wanted_rows, has_loss = aligner.wanted_rows, False
         self.shift.tell(aligner)
-        while (step := (yield from self._step(self.batches))).batches and not self.absence:
+        while (step := (yield from self._next_step())).batches and not self.absence:
             is_blind = isinstance(self._withheld, BatchSample)
             if not aligner.add_gradient(step.rows, math.nan if is_blind else step.loss / step.batches):
                 self.on_error("its gradient is missing, NaN or infinite")
-            wanted_rows -= step.rows
+            wanted_rows, has_loss = wanted_rows - step.rows, has_loss or math.isfinite(step.loss)
             if wanted_rows <= 0 or not has_time():
                 break
-        if math.isfinite(step.loss):
-            for each in aligner.unscored_passes() if self._steering else ():
-                yield from self.drop_gaps(self._steering)
-                losses = yield from self._withheld_losses(self._steering)
-                aligner.add_withheld_loss(each, sum(losses), len(losses))
+        for each in aligner.unscored_passes() if has_loss and self._steering else ():
+            losses = yield from self._steering_losses()
+            aligner.add_withheld_loss(each, sum(losses), len(losses))
 
     @property
     def classes(self) -> dict[int, int]:
@@ -133,7 +138,7 @@ class LoopGradients:
         return 0 if self.absence else rows
 
     def backward(self) -> Generator[Any, None, SummedLoss]:
-        if not (step := (yield from self._step(self.batches))).batches or self.absence:
+        if not (step := (yield from self._next_step())).batches or self.absence:
             return SummedLoss()
         is_blind = isinstance(self._withheld, BatchSample)
         return SummedLoss(math.nan if is_blind else step.rows * step.loss / step.batches, step.rows)
@@ -164,25 +169,43 @@ class LoopGradients:
         return Objective(None)
 
     def steering_loss(self) -> Generator[Any, None, SummedLoss]:
-        yield from self.drop_gaps(self._steering)
-        losses, rows = (yield from self._withheld_losses(self._steering)), sum(map(rows_in, self._steering))
+        losses, rows = (yield from self._steering_losses()), sum(map(rows_in, self._steering))
         return SummedLoss(rows * sum(losses) / len(losses), rows) if losses else SummedLoss()
 
-    def score(self, watching: AbstractContextManager[Any] | None = None) -> Generator[Any, None, list[float]]:
+    def score(
+        self, batches: list[Any], watching: AbstractContextManager[Any] | None = None
+    ) -> Generator[Any, None, list[float]]:
         """The loss of each judging batch, with all of a step's given to its first.
 
         `watching` is entered while those batches pass, in order.
         """
-        return [] if self.absence else (yield from self._withheld_losses(self.judging, watching))
+        return [] if self.absence else (yield from self._withheld_losses(batches, watching))
 
-    def drop_gaps(self, withheld: list[Any]) -> Iterator[Any]:
-        """Takes out the batches that hold NaN, as training skips them, unless the loss masks it. Once for each list."""
-        if self.absence or any(withheld is each for each in self._checked):
-            return
-        self._checked.append(withheld)
-        whole = [batch for batch in withheld if _is_whole(batch)]
-        if len(whole) < len(withheld) and not math.isfinite(sum((yield from self._withheld_losses(withheld)))):
-            withheld[:] = whole
+    def fault_in(self, batch: Any) -> Generator[Any, None, Cause | None]:
+        return None if math.isfinite(sum((yield from self.score([batch])))) else NOT_FINITE
+
+    def _steering_losses(self) -> Generator[Any, None, list[float]]:
+        """Batches that fail at the first model are left out, as training skips them. So the same ones always steer."""
+        losses = yield from self._withheld_losses(self._steering)
+        if not self._has_steered and not math.isfinite(sum(losses)):
+            sound = []
+            for batch in self._steering:
+                sound += [batch] * ((yield from self.fault_in(batch)) is None)
+            self._steering[:] = sound or self._steering
+            losses = yield from self._withheld_losses(self._steering)
+        self._has_steered = True
+        return losses
+
+    def _next_step(self) -> Generator[Any, None, _Step]:
+        """Past a few that leave no sound gradient."""
+        for _ in range(MOST_FAILURES - 1):
+            step = yield from self._step(self.batches)
+            gradients = [each.grad for each in self._model.parameters() if each.grad is not None]
+            if self.absence or (step.batches and gradients and are_finite(gradients)):
+                return step
+            if step.batches:
+                self.on_error("its gradient is missing, NaN or infinite")
+        return (yield from self._step(self.batches))
 
     def _withheld_losses(
         self, withheld: list[Any], watching: AbstractContextManager[Any] | None = None
@@ -190,15 +213,15 @@ class LoopGradients:
         """Every model meets the same batches and the same random numbers. The last step may take some batches twice."""
         if not withheld:
             return []
-        set_modes(self._model, dropout=False)
         keeper.see(self._model, None)
         losses: list[float] = []
         with random_state_kept():
+            if not (self._loop.loss and self._modes.are_known):  # the loop may be a batch behind
+                with self._modes.applied() if self._modes.are_known else self._modes.learning():
+                    yield from self._step(map(copy.deepcopy, itertools.cycle(withheld)))
             seed_random_state([0])
-            if not self._loop.loss:  # the loop may be a batch behind
-                yield from self._step(map(copy.deepcopy, itertools.cycle(withheld)))
             batches = map(copy.deepcopy, itertools.cycle(withheld))
-            with watching or ExitStack():
+            with self._modes.applied(), watching or ExitStack():
                 while len(losses) < len(withheld):
                     step = yield from self._step(batches)
                     losses += [step.loss, *[0.0] * (step.batches - 1)]

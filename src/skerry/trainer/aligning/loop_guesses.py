@@ -16,9 +16,10 @@ from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_outputs import LoopOutputs
 
 
-def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objective) -> Generator[Any, None, Tried]:
-    yield from gradients.drop_gaps(gradients.judging)
+def loop_guesses(
+    model: nn.Module, gradients: LoopGradients, objective: Objective, batches: list[Any]
+) -> Generator[Any, None, Tried]:
     watch = LoopOutputs()
-    losses = yield from gradients.score(watch.watching(model) if objective.kind else None)
-    guesses = [prediction(objective, *each) for each in watch.of(gradients.judging)]
+    losses = yield from gradients.score(batches, watch.watching(model) if objective.kind else None)
+    guesses = [prediction(objective, *each) for each in watch.of(batches)]
     return sum(losses) / len(losses) if losses else math.nan, losses, guesses

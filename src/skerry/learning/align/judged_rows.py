@@ -1,0 +1,134 @@
+"""The rows on which a site tries models for the seal, without those that a model cannot score."""
+
+import copy
+import math
+from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils.data import IterableDataset, Subset, TensorDataset
+
+from skerry.data.batches import Data, Rows, Table, in_order, row_count, skipped_rows, unguarded
+from skerry.data.nested import leaves, rows_in
+from skerry.data.sifting import Cause, Drawn, numbered, unusable
+from skerry.tasks.scoring import BATCH_ROWS
+from skerry.validation.sums import Trial
+
+MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
+HELDOUT_PARTS = 8  # at least, which show how sure a loss is
+
+Attempt = Callable[[Any], Cause | None]
+
+
+@dataclass
+class JudgedRows:
+    """Some batches, and what each model has made of them."""
+
+    draws: list[Drawn] = field(default_factory=list)
+    data: Data | None = None  # that their numbers are indexes of, for the task's own metric
+    batches: list[Any] = field(default_factory=list)
+    weights: list[Tensor] = field(default_factory=list)  # of each batch's rows, if they differ
+    tried: dict[str, Trial] = field(default_factory=dict)
+    skipped: set[int] = field(default_factory=set)  # the average cannot score them, as training could not
+    lost: set[int] = field(default_factory=set)  # only the candidate cannot, so they count against it
+    _attempt: Attempt | None = None
+
+    @classmethod
+    def of(cls, draws: Iterable[Drawn], data: Data | None = None) -> "JudgedRows":
+        (rows := cls(list(draws), data)).leave_out(())
+        return rows
+
+    @classmethod
+    def held_out(cls, data: Data) -> "JudgedRows":
+        """Raises if they cannot be read."""
+        count = row_count(data)
+        size, most = min(BATCH_ROWS, max(2, math.ceil(count / HELDOUT_PARTS))), min(count, MOST_HELDOUT)
+        if isinstance(data, IterableDataset):
+            rows = cls.of(numbered(islice(in_order(data, size), MOST_HELDOUT // size)), data)
+        else:
+            spread = torch.arange(most) * count // most
+            rows = cls.of((Drawn.of(data, some) for some in torch.split(spread, size)), data)
+        return rows.checked(data, most)
+
+    def __len__(self) -> int:
+        return sum(map(rows_in, self.batches))
+
+    @property
+    def numbers(self) -> list[int]:
+        return [number for each in self.draws for number in each.numbers.tolist()]
+
+    @property
+    def lost_share(self) -> float:
+        return len(self.lost) / (len(self.lost) + len(self) or 1)
+
+    def checked(self, data: Data, wanted: int) -> "JudgedRows":
+        """Raises if most of the rows are missing because their files cannot be read."""
+        if 2 * len(self) < wanted and isinstance(cause := skipped_rows(data).last_cause, OSError):
+            raise cause
+        if wanted and not self:
+            raise skipped_rows(data).give_up("the task")
+        return self
+
+    def sift(self, name: str, *attempts: Attempt) -> None:
+        """At the average and then at the candidate, by the first of the `attempts` that suits some of the rows."""
+        if name == "average":
+            for attempt in attempts:
+                if (faults := unusable(self.draws, attempt)) is not None:
+                    self._attempt = attempt
+                    return self.fail(name, faults)
+        elif self._attempt:
+            faults = unusable(self.draws, self._attempt)
+            self.fail(name, self.numbers if faults is None else faults)
+
+    def fail(self, name: str, numbers: Collection[int]) -> None:
+        (self.skipped if name == "average" else self.lost).update(numbers)
+        if numbers:
+            self.leave_out(numbers)
+
+    def leave_out(self, numbers: Collection[int]) -> None:
+        self.draws = [each.without(numbers) for each in self.draws]
+        self.batches = [batch for each in self.draws if (batch := each.batch) is not None]
+
+    def as_data(self) -> Data | None:
+        if self.data is None or isinstance(self.data, IterableDataset) or len(self.numbers) == row_count(self.data):
+            return self.data
+        return Subset(self.data, self.numbers)
+
+
+def as_given(data: Data, places: Sequence[int] | None) -> Data:
+    """These rows, or all. A task's metrics may reach into its tensors, so those stay tensors."""
+    while type(data) is Subset:
+        places = data.indices if places is None else [data.indices[place] for place in places]
+        data = data.dataset
+    if places is None:
+        return unguarded(data)
+    if isinstance(data, Table) and len(batch := data.take(torch.tensor(list(places)))) == 2:
+        return Rows(*batch)
+    if type(whole := unguarded(data)) is TensorDataset:
+        return TensorDataset(*whole[torch.tensor(list(places))])
+    return Subset(whole, list(places))
+
+
+def of_own_class(part: Data) -> Data:
+    """A part of a user's Dataset as an object of its class, for metrics that read its arrays.
+
+    Raises unless cutting those arrays gives just the same rows.
+    """
+    if not isinstance(part, Subset):
+        raise TypeError("it is of its own class already")
+    whole, places = part.dataset, list(part.indices)
+    narrow = copy.copy(whole)
+    for name, held in vars(whole).items():
+        if isinstance(held, Tensor | np.ndarray) and held.shape[:1] == (row_count(whole),):
+            vars(narrow)[name] = held[places]
+        elif isinstance(held, list) and len(held) == row_count(whole):
+            vars(narrow)[name] = [held[place] for place in places]
+    ours = leaves([narrow[place] for place in range(row_count(narrow))])
+    theirs = leaves([whole[place] for place in places])
+    for one, other in zip(ours, theirs, strict=True):
+        np.testing.assert_array_equal(one, other)
+    return narrow

@@ -1,0 +1,214 @@
+"""A row that breaks its batch costs only itself: in training, in both kinds of passes, and in judging."""
+
+import math
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import Dataset
+
+from skerry.data.batches import Rows, as_data, in_order
+from skerry.data.sifting import Drawn
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.score import Metric
+from skerry.formats.withheld import pool
+from skerry.learning.align.judging import Judging
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.recipe import Recipe
+from skerry.learning.whole.task_source import TaskSource
+from skerry.merge.seal.verdict import BREAKS
+from skerry.tasks.loading import SiteInfo, load_task
+from skerry.tasks.model import state_of
+from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
+from skerry.trainer.aligning.loop_guesses import loop_guesses
+from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.schedules import Schedules
+from skerry.trainer.stepper import Stepper
+from skerry.whole.steering import Steering
+from tests.merge.verdicts import judged, report
+from tests.trainer.test_judging import Stream, linear
+
+CODE = 999.0
+WEAK, GOOD = linear([[0.1, 0, 0], [0, 0, 0], [0, 0, 0]]), linear((4 * torch.eye(3)).tolist())
+
+
+def rows(count=4000, every=0):
+    torch.manual_seed(count + every)
+    labels = torch.randint(3, (count,))
+    features = torch.eye(3)[labels] + 0.3 * torch.randn(count, 3)
+    if every:
+        features[every - 1 :: every, 1] = CODE
+    return Rows(features, labels)
+
+
+def raising(model, batch):
+    assert batch[0].max() < CODE
+    return nn.functional.cross_entropy(model(batch[0]), batch[1])
+
+
+def undefined(model, batch):
+    return nn.functional.cross_entropy(model(batch[0] + 0 * (CODE - 1 - batch[0]).log()), batch[1])
+
+
+def log_of_chances(model, batch):
+    return nn.functional.nll_loss(model(batch[0]).softmax(1).log(), batch[1])
+
+
+def task_with(loss, metrics=None, **hooks):
+    task = load_task("skerry.tasks.tiny")
+    task.loss, task.metrics, task._module = loss, metrics, SimpleNamespace(**hooks)
+    return task
+
+
+def gradients_of(task, data, model=None, site=0):
+    gradients = TaskGradients(task, model or linear(WEAK.weight.tolist()), data, SiteInfo(site, 4, "a", "", 0), 64)
+    for batch, _ in zip(in_order(data, 64), range(20 * gradients.is_stream), strict=False):
+        gradients.see(batch, 64)
+    return gradients
+
+
+def result(steps):
+    with pytest.raises(StopIteration) as end:
+        next(steps)
+    return end.value.value
+
+
+def sums_of(task, data, site=0, metric=None, final=GOOD, is_loop=False):
+    gradients = gradients_of(task, data, model := linear(WEAK.weight.tolist()), site)
+    states, training = {"average": state_of(WEAK), "final": state_of(final)}, TrainingPlan(1, 32, 1.0, metric=metric)
+    judging = Judging(SiteInfo(site, 4, "a", "", 0), len(data), training, model, states)
+    if not is_loop:
+        return judging.by_task(gradients)
+    withheld, shift = Mock(judging=lambda: in_order(data, 32)), MagicMock(adjust=lambda _: None)
+    loop = LoopGradients(
+        Loop(model, OptimizerWatch(model), task.loss), iter(()), withheld, Schedules([]), shift, Mock()
+    )
+    objective = gradients.objective
+    return result(judging.by_loop(loop, task, objective, partial(loop_guesses, model, loop, objective)))
+
+
+def stream(data):
+    return as_data(Stream(data), "a stream")
+
+
+@pytest.mark.parametrize("bad", [[], [0], [7, 8, 40], list(range(1, 64, 2))])
+def test_just_the_rows_that_break_a_batch_are_found(bad):
+    drawn = Drawn.of_batch({"row": torch.arange(64), "name": [str(each) for each in range(64)]})
+    faults = drawn.faults(lambda batch: "bad" if {*map(int, batch["name"])} & {*bad} else None)
+    assert sorted(faults) == bad and drawn.without(faults).batch["row"].tolist() == sorted({*range(64)} - {*bad})
+
+
+@pytest.mark.parametrize("loss", [raising, undefined])
+def test_training_keeps_the_other_rows_of_a_streams_batch(loss):
+    model, data = linear(WEAK.weight.tolist()), stream(rows(640, every=32))
+    stepper = Stepper(model, Recipe(model, None, None, loss), data)
+    assert all(stepper.add(None, batch) for batch in in_order(data, 64)) and stepper.skipped.unnumbered == 20
+
+
+@pytest.mark.parametrize("loss", [raising, undefined])
+@pytest.mark.parametrize("form", ["tensors", "stream", "loop"])
+def test_bad_rows_are_counted_and_the_others_judge(loss, form):
+    task = task_with(loss, site_heldout=lambda site: rows(1000, every=100))
+    data = rows(every=50)
+    sums = sums_of(task, stream(data) if form == "stream" else data, is_loop=form == "loop")
+    scores = report(sums)
+    assert judged(sums).ships and scores.final > 95 and math.isfinite(scores.final_loss) and not sums.gaps
+    assert scores.heldout.rows == 990 and scores.skipped_rows > 10
+
+
+@pytest.mark.parametrize("loss", [raising, undefined])
+@pytest.mark.parametrize("form", [lambda data: data, stream])
+def test_whole_passes_get_gradients_and_steer_although_every_batch_has_a_bad_row(loss, form):
+    gradients = gradients_of(task_with(loss), form(rows(every=8)))
+    source = TaskSource(gradients, gradients._model, 0, None)
+    assert source.begin_pass(Steering(), 64) and 40 < result(source.backward()).rows < 64
+    assert gradients._model.weight.grad.isfinite().all()
+    assert (steering := result(source.steering_loss())).rows and math.isfinite(steering.sum)
+    assert result(source.fit(16))
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_batch_that_fails_does_not_rewind_a_stream_or_end_a_pass(is_whole):
+    def loss(model, batch):
+        seen.extend(batch[0][:, 0].tolist())
+        return raising(model, batch)
+
+    seen, data = [], rows()
+    data.features[:, 0], data.features[128:192, 1] = torch.arange(4000) / 1000, CODE
+    gradients = gradients_of(task_with(loss), stream(data))
+    source, aligner = TaskSource(gradients, gradients._model, 0, None), MagicMock(wanted_rows=64, round=0)
+    for _ in range(10):
+        if is_whole:
+            assert source.begin_pass(Steering(), 64) and result(source.backward()).rows == 64
+        else:
+            gradients.add_to(aligner)
+    assert max(seen) > 0.7 and aligner.add_gradient.call_count == 10 * (not is_whole)
+
+
+def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes():
+    (data := rows()).features[::100] = math.nan
+    gradients = gradients_of(task_with(None), as_data((data.features, data.labels), "rows"))
+    source = TaskSource(gradients, gradients._model, 0, Metric.named("balanced_accuracy"))
+    assert 0.98 < sum(source.classes.values()) / len(gradients.training_rows) < 1
+
+
+@pytest.mark.parametrize("is_loop", [False, True])
+@pytest.mark.parametrize(("spiked", "every", "ships"), [(1, 20, True), (4, 20, True), (4, 1, False)])
+def test_rows_that_only_the_correction_cannot_score_count_against_it_and_are_no_veto(is_loop, spiked, every, ships):
+    task = task_with(log_of_chances)
+    sums = pool(sums_of(task, rows(1000, every * (site < spiked)), site, is_loop=is_loop) for site in range(4))
+    assert judged(sums)[:2] == (ships, None if ships else BREAKS)
+    assert report(sums).unchecked[0].startswith("a left out" if spiked == 1 else "a, b, c, d left out")
+
+
+def test_a_site_says_that_it_could_not_read_its_held_out_rows(tmp_path):
+    sums = sums_of(task_with(None, site_heldout=lambda site: torch.load(tmp_path / "away.pt")), rows(), site=2)
+    assert sums.final and sums.unread == (2,) and report(sums).unchecked == ("c could not read site_heldout()",)
+
+
+class Readings(Dataset):
+    def __init__(self, data):
+        self.x, self.y, self.is_away = data.features, data.labels, False
+
+    def __len__(self):
+        return len(self.y)
+
+    def __getitem__(self, index):
+        if self.is_away:
+            raise FileNotFoundError
+        return self.x[index], self.y[index]
+
+
+def test_a_site_says_that_it_could_not_read_its_withheld_rows():
+    gradients = gradients_of(task_with(None), as_data(readings := Readings(rows()), "rows"))
+    assert gradients.objective.kind
+    readings.is_away, training = True, TrainingPlan(1, 32, 1.0)
+    judging = Judging(SiteInfo(0, 4, "a", "", 0), 4000, training, gradients._model, {"average": state_of(WEAK)})
+    assert judging.by_task(gradients).unread == (0,)
+
+
+def test_a_metric_that_reads_the_arrays_of_its_own_dataset_judges():
+    def metrics(model, data):
+        return {"cost": (model(data.x).argmax(1) != data.y).float().mean().item()}
+
+    cost = Metric("cost", "lower")
+    scores = report(sums := sums_of(task_with(None, metrics), as_data(Readings(rows()), "rows"), metric=cost), cost)
+    assert scores.metric == "cost" and scores.final == pytest.approx(1 - report(sums).final / 100, abs=0.005)
+
+
+def test_the_loss_and_not_the_accuracy_stands_in_for_a_metric_that_fails_and_the_report_says_so():
+    def loss(model, batch):
+        return nn.functional.cross_entropy(
+            model(batch[0]), batch[1], torch.tensor([1.0, 1, 300]), reduction="none"
+        ).mean()
+
+    (data := rows()).labels[data.labels == 1] = 0
+    data.labels[::4] = data.labels[1::4] = 0
+    cost, alarming = Metric("cost", "lower"), linear(torch.zeros(3, 3).tolist(), [0, -9.0, 4])
+    sums = sums_of(task_with(loss, lambda model, data: data.nothing), data, metric=cost, final=alarming)
+    assert report(sums).final < report(sums).average - 10
+    assert judged(sums, cost).ships and not judged(sums, cost).is_clear
+    assert "training.metric" in report(sums, cost).unchecked[0]
