@@ -66,6 +66,13 @@ class RestingInPasses:
         places = _places(model)
         resting = [at for at in places if np.array_equal(average[at.name][at.row], initial[at.name][at.row])]
         self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
+        self.statistics: set[str] = set()  # of the BatchNorm layers that training kept in eval mode
+        for path, norm in model.named_modules() if len(resting) < len(places) else ():
+            own = [Place(f"{path}.{name}".lstrip("."), each, ...) for name, each in norm.named_buffers(recurse=False)]
+            own = [at for at in own if at.name.endswith(("running_mean", "running_var")) and at.name in average]
+            if all(np.array_equal(average[at.name], initial[at.name]) for at in own):
+                self.statistics |= {at.name for at in own}
+                self._held += [(at, average[at.name]) for at in own]
 
     def drop_gradients(self) -> None:
         """Or the other weights would step as if these followed."""

@@ -5,6 +5,7 @@ apart. A layer's statistics depend on those of the layers before it, so each rou
 """
 
 import weakref
+from collections.abc import Container
 from functools import partial
 
 import numpy as np
@@ -22,13 +23,15 @@ Seen = dict[int, list[Tensor]]  # by layer: the two moments of each batch
 
 
 class NormSurvey:
-    """`statistics` has every layer's running means and variances, by their names in the state dict."""
+    """`statistics` has the running means and variances that are not `resting`, by their names in the state dict."""
 
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, model: nn.Module, resting: Container[str] = ()) -> None:
         self._norms = {
             f"{name}." if name else "": module
             for name, module in model.named_modules()
-            if isinstance(module, nn.modules.batchnorm._BatchNorm) and module.track_running_stats
+            if isinstance(module, nn.modules.batchnorm._BatchNorm)
+            and module.track_running_stats
+            and f"{name}.running_mean".lstrip(".") not in resting
         }
         self.statistics: dict[str, Tensor] = {
             prefix + name: getattr(norm, name).float().clone()

@@ -19,6 +19,7 @@ from skerry.learning.align.modes import set_modes
 from skerry.learning.align.slices import gather
 from skerry.learning.masks import Norm, masks_kept, masks_of
 from skerry.learning.resting import RestingInPasses
+from skerry.learning.spectral_norms import SpectralNorms
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tensors import correction as corrections
@@ -97,9 +98,9 @@ class SharedModel:
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
         self._norm = Norm(self.parameters.values(), self._masks.values())
         self._teachers = teachers_of(self._layout, average, initial)
-        self.resting = RestingInPasses(model, average, initial)
+        self.resting, self._spectral = RestingInPasses(model, average, initial), SpectralNorms(model)
         self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
-        self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model)
+        self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model, self.resting.statistics)
         self._best: dict[str, Tensor] = {}
         self._first_step, self._size = 0, 1.0  # the largest norm that the shared weights have had, or 1
 
@@ -138,7 +139,10 @@ class SharedModel:
         self.norms.watch(False)
         self._lacks_a_site = False
         self.turn, self.round, self.done, self._progress, self._first_step = turn, 0, False, 0.0, notes.steps
-        self.judge, self.norms = Judge(notes.training_loss, notes.withheld_loss), NormSurvey(self.model)
+        self.judge, self.norms = (
+            Judge(notes.training_loss, notes.withheld_loss),
+            NormSurvey(self.model, self.resting.statistics),
+        )
         self.weight, self._best = 0.0, {name: weights.clone() for name, weights in self._weights.items()}
         self.norms.watch(notes.is_surveying)
         self._resume()
@@ -169,7 +173,7 @@ class SharedModel:
         self.stop()
         if self.has_exploded:
             self._load(self._best if self.turn.is_closing else self._weights)
-        changed = (name for name in (*self._weights, *self._teachers) if name in self._average)
+        changed = (name for name in (*self._weights, *self._teachers, *self._spectral.names) if name in self._average)
         model = dict(self._average) | {name: to_numpy(self._tensors[name].detach()) for name in changed}
         bits = self._plan.final_bits if self.turn.is_closing else self._plan.correction_bits
         correction = corrections.encode(model, self._average, self._layout, bits, bounded_in_raw_units(self.model))
@@ -276,7 +280,7 @@ class SharedModel:
             (weights[name].view(self.parameters[name].shape), masks) for name, masks in self._masks.items()
         ):
             for block in matrices:
-                if not self.norms.size or block.name == matrices[-1].name:
+                if not (self.norms.size or self.resting.statistics) or block.name == matrices[-1].name:
                     block.weights.mul_(1 - share)
 
     def _resume(self, *, load: bool = True) -> None:
@@ -290,6 +294,7 @@ class SharedModel:
         if weights:  # the shared ones stay free, and follow from the totals alone
             self.resting.restore()
             constrain(self.model)
+            self._spectral.refit()
         torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
         self._size = max(self._size, self._norm() if weights else 0.0)
         for copy, original in self._teachers.items() if weights else ():

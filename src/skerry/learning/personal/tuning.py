@@ -20,6 +20,7 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.personal.stand_ins import ClassStandIns, StandIns
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
+from skerry.learning.spectral_norms import SpectralNorms
 from skerry.learning.whole import rows
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.objective import split
@@ -66,6 +67,7 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
             for weight, start, end in zip(weights, starts, ends, strict=True):
                 weight.data.copy_(start.lerp(end, share))
             constrain(model)
+            SpectralNorms(model).refit()
             if stand_ins.forgetting() <= 1:
                 return None
         for weight, start in zip(weights, starts, strict=True):
@@ -100,6 +102,7 @@ def _descend(
     sizes = {each: float(each.detach().float().square().mean().sqrt()) for each in weights if each.ndim > 1}
     usual, began_s = statistics.median(sizes.values() or [0.1]), time.monotonic()
     optimizer = torch.optim.Adam([{"params": [each]} for each in weights], eps=1e-8 * (strength or 1))
+    spectral = SpectralNorms(model)
     for step, batch in enumerate(islice(batches, STEPS)):
         if (progress := max(step / STEPS, (time.monotonic() - began_s) / LONGEST_S)) >= 1:
             break
@@ -111,6 +114,7 @@ def _descend(
             if get_total_norm(_dense_gradients(model)).isfinite():
                 optimizer.step()
                 constrain(model)
+                spectral.refit()
         model.zero_grad()
 
 
@@ -119,7 +123,7 @@ def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[An
     if balances and not gradients.is_stream:
         with suppress(BadInput):  # flags, or several labels a row
             labels = rows.labels_of(data).long()
-            chances = 1 / labels.bincount().clamp(min=FEWEST_BALANCED)[labels]
+            chances = 1 / labels[labels >= 0].bincount().clamp(min=FEWEST_BALANCED)[labels]
     return (
         each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None
     )

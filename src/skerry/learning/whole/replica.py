@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from skerry.learning.align.shared import size_of
 from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.resting import RestingInPasses
+from skerry.learning.spectral_norms import SpectralNorms
 from skerry.learning.whole.norms import Norms
 from skerry.tasks.model import layout_of, tensors_of, to_numpy
 from skerry.tasks.projection import constrain
@@ -24,7 +25,7 @@ LARGEST_LOGARITHM = 60.0
 class Replica:
     """`model` holds the base, which must be the same at every site.
 
-    `teachers` follow the tensors that they are copies of. Other frozen weights and buffers never change.
+    `teachers` follow the tensors that they are copies of, and so do a spectral norm's vectors.
     """
 
     def __init__(
@@ -41,7 +42,7 @@ class Replica:
         self.kinds = Kinds(frozenset(tables), frozenset(self.norms.means), frozenset(self.norms.variances))
         self._arrays = self.kinds.base(layout_of(model), lambda name: _array(tensors[name]).copy())
         self.blocks = self.kinds.cut(self._arrays, side)
-        self._teachers = teachers or {}
+        self._teachers, self._spectral = teachers or {}, SpectralNorms(model)
         doubles = (tensors[name] for name in self._arrays if tensors[name].dtype == torch.float64)
         self._exact_masks = [(each, masks_of(each)) for each in doubles]
 
@@ -61,13 +62,17 @@ class Replica:
             self._resting.restore()
         with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
             constrain(self.model)
+        self._spectral.refit()
         for copy, original in self._teachers.items():
             self._tensors[copy].data.copy_(self._tensors[original].data)
         torch.clear_autocast_cache()
 
     def moved(self) -> State:
         """The tensors that `load` writes, as the model holds them."""
-        return {name: to_numpy(self._tensors[name].detach()) for name in (*self._arrays, *self._teachers)}
+        return {
+            name: to_numpy(self._tensors[name].detach())
+            for name in (*self._arrays, *self._teachers, *self._spectral.names)
+        }
 
     @torch.no_grad()
     def add_gradient(self, sums: dict[str, Tensor], rows: int) -> bool:
