@@ -1,7 +1,15 @@
 """Errors that are the user's to fix, as opposed to bugs, and the exit statuses that tell of them."""
 
+import errno
+import os
+from typing import TypeGuard
+
 BAD_INPUT_STATUS = 2
 EXCLUDED_STATUS = 3  # the site holds the final model, but is not in it
+_OF_THE_INPUT = {  # errors that only the user can mend. A damaged archive can ask for an invalid seek
+    *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG),
+    *(errno.EACCES, errno.EPERM, errno.EINVAL, errno.ESPIPE),
+}
 
 
 class BadInput(Exception):
@@ -19,10 +27,21 @@ class RunFailed(Exception):
     """The input was fine, but the job could not be done. Exit status 1."""
 
 
+def _is_of_disk(error: BaseException | None) -> TypeGuard[OSError]:
+    return isinstance(error, OSError) and bool(error.errno) and error.errno not in _OF_THE_INPUT
+
+
+def raise_if_of_disk(error: Exception, path: object) -> None:
+    """Comes before a failed read is called bad input, after which nothing starts a node again."""
+    if _is_of_disk(error):
+        raise OSError(error.errno, os.strerror(error.errno or 0), str(path)) from None
+
+
 def shareable(error: Exception) -> str:
     """The text of one of skerry's own errors, for a status or an event."""
     return str(error.args[1] if isinstance(error, QuotingError) else error)
 
 
 def exit_status(error: Exception) -> int:
-    return BAD_INPUT_STATUS if isinstance(error, BadInput) else 1
+    """Whatever goes wrong in a task's code is blamed on it, but a disk's error is not its fault."""
+    return BAD_INPUT_STATUS if isinstance(error, BadInput) and not _is_of_disk(error.__cause__) else 1

@@ -6,12 +6,14 @@ import shutil
 import ml_dtypes
 import numpy as np
 import pytest
+import safetensors
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
 from skerry.daemon import checkpoints as module
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.errors import BadInput
+from skerry.storage import patience
 
 
 def checkpoint(steps):
@@ -68,7 +70,7 @@ def leave_room_for(count, folder, monkeypatch, write=module.write_tensors):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         write(*arguments)
 
-    monkeypatch.setattr(module, "write_tensors", save_if_there_is_room)
+    monkeypatch.setattr(safetensors, "write_tensors", save_if_there_is_room)
 
 
 def test_a_disk_with_room_for_only_two_still_takes_new_ones(checkpoints, tmp_path, monkeypatch):
@@ -93,14 +95,14 @@ def test_a_file_that_cannot_be_read_to_its_end_counts_as_damaged(checkpoints, tm
     """Cutting it short once it is open stands in for a bad sector. Either is a SIGBUS if the file is mapped."""
     small = checkpoint(4)
     checkpoints.write(Checkpoint(small.label, {"w": np.ones(100_000)}, small.rest))
-    newest, safe_open = max(tmp_path.iterdir()), module.safe_open
+    newest, safe_open = max(tmp_path.iterdir()), safetensors.safe_open
 
     def open_and_cut(path, *arguments, **options):
         file = safe_open(path, *arguments, **options)
         os.truncate(newest, 1000)
         return file
 
-    monkeypatch.setattr(module, "safe_open", open_and_cut)
+    monkeypatch.setattr(safetensors, "safe_open", open_and_cut)
     assert checkpoints.last().label.steps == 3
 
 
@@ -125,14 +127,14 @@ READ_ERRORS = (
 )
 
 
-def fail_reads(monkeypatch, error, times, safe_open=module.safe_open):
+def fail_reads(monkeypatch, error, times, safe_open=safetensors.safe_open):
     def failing(*arguments, **options):
         if next(calls) < times:
             raise error
         return safe_open(*arguments, **options)
 
     calls = itertools.count()
-    monkeypatch.setattr(module, "safe_open", failing)
+    monkeypatch.setattr(safetensors, "safe_open", failing)
 
 
 @pytest.mark.parametrize("error", READ_ERRORS)
@@ -146,7 +148,7 @@ def test_a_read_error_is_not_damage(checkpoints, monkeypatch, events, error):
 
 def test_what_could_never_be_read_costs_no_more_than_damage_and_is_never_deleted(checkpoints, tmp_path, monkeypatch):
     unread = {path.read_bytes() for path in tmp_path.iterdir()}
-    monkeypatch.setattr(module, "READ_PATIENCE_S", 0)
+    monkeypatch.setattr(patience, "READ_PATIENCE_S", 0)
     fail_reads(monkeypatch, READ_ERRORS[0], times=2)
     assert checkpoints.last_patiently() is None
     for steps in (1, 2, 3, 4):

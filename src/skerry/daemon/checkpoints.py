@@ -8,7 +8,6 @@ The checksums cover the stamp of the run and the site. A file that is damaged or
 says nothing about a file, so it is raised until the caller gives up. What was passed over is renamed, never deleted.
 """
 
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -22,7 +21,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
-from safetensors import SafetensorError, safe_open
+from safetensors import SafetensorError
 
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
@@ -33,13 +32,12 @@ from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.storage.files import make_folder, remove, unused_name
-from skerry.tensors.files import write_tensors
+from skerry.storage.patience import patiently
+from skerry.tensors.files import opened_tensors, write_tensors
 from skerry.tensors.state import State
 
 CHECKPOINT_VERSION = 1
 KEPT = 2
-READ_PATIENCE_S = 300.0  # after which a read error is taken for a bad sector, and costs what a damaged file does
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
 _NAMES = "[0-9]" * 8 + ".safetensors"
 _ASIDE = "unused"
 
@@ -122,15 +120,10 @@ class Checkpoints:
 
     def last_patiently(self, *, weights_only: bool = False) -> Checkpoint | None:
         """Waits for a read error to pass."""
-        gives_up_at_s, pause_s = time.monotonic() + READ_PATIENCE_S, FIRST_PAUSE_S
-        while time.monotonic() < gives_up_at_s:
-            try:
-                return self.last(weights_only=weights_only)
-            except OSError as error:
-                if pause_s == FIRST_PAUSE_S:
-                    self._emit("disk_error", cause=str(error))
-            time.sleep(pause_s)
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+        with suppress(OSError):
+            return patiently(
+                partial(self.last, weights_only=weights_only), lambda error: self._emit("disk_error", cause=str(error))
+            )
         return self.last(weights_only=weights_only, gives_up=True)
 
     def _last(self, paths: list[Path], weights_only: bool, gives_up: bool) -> tuple[Path, Checkpoint] | None:
@@ -186,15 +179,12 @@ class Checkpoints:
     @contextmanager
     def _opened(self, path: Path) -> Iterator[Any]:
         try:
-            with safe_open(path, "np", backend="pread") as file:  # in a mapped file, a bad sector would kill us
+            with opened_tensors(path) as file:
                 if (file.metadata() or {}).get("stamp", "") != self._stamp:
                     raise Damaged("it is from another run or site")
                 yield file
-        except FileNotFoundError:  # safetensors says so whenever it cannot open a file
-            path.open("rb").close()
-            raise
         except SafetensorError as error:
-            raise (OSError(f"{path}: {error}") if "(os error " in str(error) else Damaged(error)) from error
+            raise Damaged(error) from error
 
 
 def _delete(paths: list[Path]) -> None:

@@ -35,11 +35,11 @@ class StateFolder:
         self.joined = path / "joined"  # exists once a trainer has passed its checks here
 
     def initial_weights(self, plan: Plan) -> State | None:
-        """None if they are not there yet, or have gone bad."""
+        """None if they are not there yet, have gone bad, or cannot be read just now."""
         try:
             state = read_state(self.initial)
             return state if state_digest(plan.layout, state) == plan.initial_digest else None
-        except (BadInput, KeyError):
+        except (BadInput, KeyError, OSError):
             return None
 
     @contextmanager

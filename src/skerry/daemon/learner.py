@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 from statistics import median_low
 
-from skerry.daemon.checkpoints import FIRST_PAUSE_S, LONGEST_PAUSE_S, Checkpoint, Checkpoints
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints
 from skerry.daemon.desk import SiteDesk
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
@@ -21,6 +21,7 @@ from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
 from skerry.merge.learner import RETIRED, Gossiped, NothingToContribute, Trained
 from skerry.merge.seal.verdict import UNCOVERED
+from skerry.storage.patience import FIRST_PAUSE_S, LONGEST_PAUSE_S, patiently_in_thread
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
 from skerry.waiting import now
@@ -85,9 +86,10 @@ class FolderLearner:
 
     async def gossiped(self, share: float) -> Gossiped:
         stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
-        names = dict(enumerate(await asyncio.to_thread(self._left_out), sites))
+        names = dict(enumerate(await self._left_out(), sites))
         with suppress(OSError):
-            if last := await asyncio.to_thread(self._read_last, gives_up=True):
+            last = await asyncio.to_thread(self._read_last, gives_up=True)
+            if last := last or await patiently_in_thread(lambda: self._read_last(gives_up=False)):
                 label, share = last.label, min(share, last.label.progress or 1)
                 met = {peer: Meeting(round(each / share**2), share) for peer, each in label.met.items()} | label.peers
                 met = {stuck.index_now(peer, sites): each for peer, each in met.items()} if stuck else met
@@ -97,19 +99,20 @@ class FolderLearner:
     async def inherited(self) -> dict[int, int]:
         listed = dict[str, int]()
         with suppress(OSError, BadInput):
-            path = await asyncio.to_thread(self._bundle.find_parent)
-            if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
+            path = await patiently_in_thread(self._bundle.find_parent)
+            if manifest := await patiently_in_thread(lambda: read_manifest(path)) if path else None:
                 listed = weights_in(manifest)
-        names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
+        names = [site.name for site in self._bundle.plan.sites] + await self._left_out()
         weights = {index: listed.pop(name) for index, name in enumerate(names) if name in listed}
         return weights | ({RETIRED: sum(listed.values())} if listed else {})
 
-    def _left_out(self) -> list[str]:
+    async def _left_out(self) -> list[str]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""
         stuck, folder = self._bundle.settings.stuck, self._bundle.salvaged_state_dir
         with suppress(OSError, BadInput):
-            if stuck and folder and (plan := read_plan(folder / PLAN_FILE)).digest == stuck.plan:
-                return [plan.sites[index].name for index in stuck.gone]
+            if stuck and folder:
+                plan = await patiently_in_thread(lambda: read_plan(folder / PLAN_FILE))
+                return [plan.sites[index].name for index in stuck.gone if plan.digest == stuck.plan]
         return []
 
     async def _last_checkpoint(self) -> Checkpoint | None:

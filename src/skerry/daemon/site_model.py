@@ -37,7 +37,7 @@ def write_site_model(bundle: Bundle, outcome: SiteModel, tuned: State | None = N
 
 def read_site_model(bundle: Bundle) -> SiteModel | None:
     """None unless the file is whole, and was made at this site from this run's final model."""
-    with suppress(BadInput, KeyError, msgspec.DecodeError):
+    with suppress(BadInput, OSError, KeyError, msgspec.DecodeError):
         label = _read_label(bundle.site_model_path)
         if label == _label(bundle, read_state(bundle.site_model_path), label.outcome):
             return label.outcome
@@ -53,7 +53,7 @@ def leftover_models(bundle: Bundle) -> str | None:
 
 
 def _plan_of(path: Path) -> str | None:
-    with suppress(BadInput, KeyError, msgspec.DecodeError):
+    with suppress(BadInput, OSError, KeyError, msgspec.DecodeError):
         return (read_manifest(path) or _read_label(path)).plan
     return None
 

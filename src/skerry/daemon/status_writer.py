@@ -14,6 +14,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, read_snapshot, write_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.formats.status import SiteStatus
+from skerry.storage.patience import pauses
 from skerry.storage.records import Record
 
 REFRESH_S = 4.0
@@ -34,7 +35,7 @@ class StatusWriter:
         self._milestones = dict(earlier.milestones) if earlier else {}
         self._score: dict[str, Any] | None = None
         self._scored, self._withheld = False, dict[str, str]()
-        self._news = asyncio.Event()
+        self._news, self._patience = asyncio.Event(), pauses()
 
     def emit(self, event: str, /, **fields: object) -> None:
         """Call it on the event loop."""
@@ -58,6 +59,8 @@ class StatusWriter:
             score = Record(self._folder.score, self._bundle.stamp).read()
             withheld = Record(self._folder.withheld, self._bundle.stamp).read()
         except OSError:
+            if next(self._patience, None):
+                return
             score = withheld = None
         if score is None or (withheld is None and self._folder.withheld.exists()):
             for path in (self._folder.withheld, self._folder.score):  # the trainer scores the model again

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from skerry.data.compressed import uncompressed_name
 from skerry.data.options import Notes, Options
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 
 BACKUP = re.compile(r"#?(.+?)(~|#|\.~\d+~|[._-](?:bak\d*|bkp|backup|orig|save|te?mp|part|partial|crdownload))", re.I)
 HIDDEN, _HIDDEN_NOTE = (".", "~$"), "hidden files and folders, not read"
@@ -39,6 +39,7 @@ def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]
         matches = _matches(Path(given.anchor).absolute(), given.parts[bool(given.anchor) :], notes)
         found = {file.resolve(): file for match in matches for file in _files_in(match, notes)}
     except OSError as error:
+        raise_if_of_disk(error, error.filename or path)
         raise BadInput(f"{error.filename}: {error.strerror}. Make it readable, or move it away.") from None
     beside = [labels for file in found.values() for labels in label_files(file, options).values()]
     files = sorted(set(found.values()) - set(beside))

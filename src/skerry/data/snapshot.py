@@ -10,7 +10,7 @@ from typing import Any, BinaryIO
 
 from blake3 import blake3
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 
 EDGE_BYTES = 4096  # at each end of a file, by which it is known again once it has grown
 LOG_GROWTH_BYTES = 16 << 10  # a file that gains more during one read, and over a hundredth, may be half-written
@@ -95,6 +95,7 @@ def _reading() -> Iterator[None]:
     except FileNotFoundError as error:
         raise FileChanged(Path(error.filename)) from None
     except OSError as error:
+        raise_if_of_disk(error, error.filename or "a data file")
         raise BadInput(
             f"{error.filename or 'A file'}: cannot be read: {error.strerror}. Mend it, or move it away."
         ) from None

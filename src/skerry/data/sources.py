@@ -19,7 +19,7 @@ from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options
 from skerry.data.snapshot import Snapshot
 from skerry.data.summaries import Averages
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 
 CHUNK_BYTES = 8 << 20
 SPREADSHEETS = (".xls", ".xlsx", ".xlsm", ".ods")
@@ -59,6 +59,7 @@ def read_chunks(
             with snapshot.open(path) as content:
                 yield from read_delimited(unpacked(path, content), shown, options, notes, averages)
     except (OSError, *DAMAGE) as error:  # a library's own message may quote the file
+        raise_if_of_disk(error, shown)
         cause = getattr(error, "strerror", None) or f"it is damaged, cut short, or no {path.suffix} file"
         raise BadInput(f"{shown}: cannot be read: {cause}. Mend it, or move it away.") from None
 

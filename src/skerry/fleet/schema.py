@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeVar, get_args
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationError
 from pydantic_core import ErrorDetails
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 from skerry.fleet import units
 
 LARGEST_FILE_BYTES = 8_000_000
@@ -76,6 +76,7 @@ def read_text(path: Path) -> str:
             raise BadInput(f"{path}: the file is over {units.format_bytes(LARGEST_FILE_BYTES)}; is it the right one?")
         return content.decode("utf-8-sig")
     except OSError as error:
+        raise_if_of_disk(error, path)
         raise BadInput(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise BadInput(f"{path}: the file is not UTF-8 text; save it as UTF-8") from None

@@ -22,6 +22,7 @@ from skerry.fleet.state_owner import (
     record_owner,
 )
 from skerry.storage.files import make_folder, sync
+from skerry.storage.patience import patiently
 from skerry.tensors.files import read_manifest
 
 
@@ -47,8 +48,8 @@ def _must_leave(path: Path, holder: StateOwner, newcomer: StateOwner) -> bool:
     """A backup that is copied over the folder brings old records, but may leave the newcomer's models."""
     if newcomer.is_same(holder) or not path.exists():
         return False
-    with suppress(BadInput):
-        if path.name in (AVERAGE_FILE, FINAL_FILE) and (manifest := read_manifest(path)):
+    with suppress(BadInput, OSError):
+        if path.name in (AVERAGE_FILE, FINAL_FILE) and (manifest := patiently(lambda: read_manifest(path))):
             return manifest.plan != newcomer.plan
     return True
 

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 
 T = TypeVar("T")
 
@@ -27,6 +27,7 @@ def read_file(
     try:
         return decode(path.read_bytes())
     except OSError as error:
+        raise_if_of_disk(error, path)
         raise BadInput(f"{path} cannot be read ({error.strerror}); {fix}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} cannot be read ({error}); {fix}") from None

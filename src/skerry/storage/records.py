@@ -31,11 +31,15 @@ class Record:
     def read(self) -> dict[str, Any] | None:
         """None if it is absent, damaged or another's. A read error is none of those, and is raised."""
         try:
-            fields = msgspec.json.decode(self.path.read_bytes(), type=dict[str, Any])
+            return self.decode(self.path.read_bytes())
         except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
             return None
-        checksum = fields.pop(_CHECKSUM, None)
-        return fields if checksum == self._checksum(fields) or not (checksum or self.stamp) else None
+
+    def decode(self, text: bytes) -> dict[str, Any]:
+        fields = msgspec.json.decode(text, type=dict[str, Any])
+        if ((checksum := fields.pop(_CHECKSUM, None)) or self.stamp) and checksum != self._checksum(fields):
+            raise msgspec.DecodeError("its checksum is wrong")
+        return fields
 
     def _checksum(self, fields: dict[str, Any]) -> str:
         return blake3(msgspec.json.encode((self.stamp, self.path.name, fields))).hexdigest(8)

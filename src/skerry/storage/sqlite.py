@@ -7,6 +7,7 @@ SQLite does not notice a flipped bit inside a value, so each value carries a che
 that SQLite finds corrupt is renamed, never deleted, and a fresh one takes its place, with every entry that can still be
 read: the protocols already survive a disk that forgets. They recover from one only at a start, though. So once
 corruption shows in a running site, every call fails, and `failure` ends the site for its supervisor to start again.
+A read error only holds the calls up, unless it lasts.
 
 The schema holds the stamp of the run and the site, so another's file is set aside like a corrupt one. Every entry is
 marked too, since a backup that is copied beside a newer log gives a file with the pages of both.
@@ -19,10 +20,9 @@ import os
 import queue
 import sqlite3
 import threading
-import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -32,10 +32,12 @@ from blake3 import blake3
 
 from skerry.errors import BadInput, RunFailed
 from skerry.storage.files import make_folder, opened, sync, unused_name
+from skerry.storage.patience import pauses
 
 FORMAT_VERSION = 1  # a later one must differ from it in two bits, and stay under 256: all else is damage
-_CACHE_KIB = 256
-_VERDICTS, _PAUSE_S, _READ_PATIENCE_S = 3, 0.02, 120.0
+_CACHE_KIB, _PAGE_BYTES = 256, 4096
+_VERDICTS, _VERDICTS_ON_BAD_DISK, _PAUSE_S = 5, 20, 0.02
+_SUFFIXES = "-wal", "-shm", ""  # a log leaves before its file and arrives after it, so it never lies beside another
 # Our statements never change, so a plain error such as "no such column" means that the schema is damaged.
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 # Newer versions read large values past their cache, and then report a short file as a failed read.
@@ -60,12 +62,14 @@ class SqliteDisk:
         self.set_aside: Path | None = None
         self._corrupt: Future[None] = Future()
         self._corrupt.set_running_or_notify_cancel()
+        self.read_error: str | None = None  # set while calls wait for it to pass
+        self._descriptor: int | None = None
+        self._closed, self._held = threading.Event(), ExitStack()
         make_folder(path.parent)
         with _os_errors(path):
             self._connection = self._open_or_replace()
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name=path.name, daemon=True)
-        self._closed = False
         self._thread.start()
 
     async def put(self, entries: Mapping[str, bytes]) -> None:
@@ -84,17 +88,20 @@ class SqliteDisk:
     async def failure(self) -> None:
         """Raise `RunFailed` once a call has found the file corrupt."""
         await asyncio.wrap_future(self._corrupt)
-        raise RunFailed(f"{self.path} is corrupt. Start the site again: it keeps what it can read, and catches up.")
+        raise RunFailed(
+            f"{self.path} is corrupt or unreadable. Start the site again: it keeps what it can read, and catches up."
+        )
 
     def close(self) -> None:
         """Finish what was asked so far."""
-        self._closed = True
+        self._closed.set()
         self._jobs.put(None)
         self._thread.join()
         self._connection.close()
+        self._held.close()
 
     def _submit(self, work: Callable[[sqlite3.Connection], T], *, writes: bool) -> "asyncio.Future[T]":
-        if self._closed:
+        if self._closed.is_set():
             raise OSError(errno.EBADF, "the disk is closed", str(self.path))
         job = _Job(work, writes)
         job.outcome.set_running_or_notify_cancel()  # a put takes effect even if its caller is cancelled
@@ -116,7 +123,7 @@ class SqliteDisk:
         try:
             if self._corrupt.done():
                 raise OSError(errno.EIO, "the database is corrupt", str(self.path))
-            results = self._commit(jobs)
+            results = self._unless_corrupt(partial(self._commit, jobs))
         except Exception as error:
             failure = _os_error(self.path, error) if isinstance(error, sqlite3.Error) else error
             if _is_corruption(error):
@@ -128,32 +135,69 @@ class SqliteDisk:
                 job.outcome.set_result(result)
 
     def _commit(self, jobs: list[_Job], *, retries: bool = True) -> list[Any]:
-        """A read error may pass. On a full disk the log cannot grow, but once copied into the file it has room."""
+        """On a full disk the log cannot grow, but once copied into the file it has room."""
         try:
             with self._connection:
                 return [job.work(self._connection) for job in jobs]
         except sqlite3.Error as error:
-            is_full = _code(error) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)  # the second, for a quota
-            if not (retries and (is_full or _is_corruption(error))):
+            if not (retries and _code(error) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)):  # or a quota
                 raise
-        if is_full:
-            self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").close()
+        self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").close()
         return self._commit(jobs, retries=False)
 
+    def _unless_corrupt(self, attempt: Callable[[], T]) -> T:
+        """SQLite reports a failed read as corruption. So it must say that time after time, of a file that can be read.
+
+        Raises that error then, or once reads have kept failing. After one has failed, others may, now and then.
+        """
+        waits, verdicts, needed = pauses(), 0, _VERDICTS
+        try:
+            while True:
+                try:
+                    return attempt()
+                except (sqlite3.Error, UnicodeDecodeError) as error:
+                    if not _is_corruption(error):
+                        raise
+                    pause_s: float | None = _PAUSE_S
+                    try:
+                        self._read_through()
+                        verdicts += 1
+                    except OSError as unread:
+                        self.read_error = f"{self.path.name}: {unread.strerror}"
+                        verdicts, needed, pause_s = 0, _VERDICTS_ON_BAD_DISK, next(waits, None)
+                    if pause_s is None or verdicts == needed:
+                        raise
+                if self._closed.wait(pause_s):
+                    raise OSError(errno.EBADF, "the disk is closed", str(self.path))
+        finally:
+            self.read_error = None
+
+    def _read_through(self) -> None:
+        """Page by page, as SQLite does. The file stays open, since closing it would drop SQLite's locks."""
+        if self._descriptor is None:
+            self._descriptor = self._held.enter_context(opened(self.path))
+        _read_pages(self._descriptor)
+        with suppress(FileNotFoundError), opened(Path(f"{self.path}-wal")) as log:
+            _read_pages(log)
+
     def _open_or_replace(self) -> sqlite3.Connection:
-        """SQLite reports a failed read as corruption. So it must say that repeatedly, of a file that can be read."""
-        for _ in range(_VERDICTS):
-            try:
-                return _open(self.path, self._stamp)
-            except (sqlite3.Error, UnicodeDecodeError) as error:
-                if not _is_corruption(error):
-                    raise
-            _wait_until_readable(self.path)
-        self.set_aside = _set_aside(self.path)
-        connection = _open(self.path, self._stamp)
-        with suppress(sqlite3.Error), connection:  # the disk may have no room for both
-            connection.executemany(_INSERT, _sound_rows(self.set_aside, self._stamp))
-        return connection
+        """The file stays where it is until its successor is ready, which it never is while the whole disk fails."""
+        try:
+            return self._unless_corrupt(partial(_open, self.path, self._stamp))
+        except (sqlite3.Error, UnicodeDecodeError) as error:
+            self._held.close()
+            self._descriptor = None
+            if not _is_corruption(error):
+                raise
+        draft = self.path.with_name(f"{self.path.name}.new")
+        for suffix in _SUFFIXES:
+            Path(f"{draft}{suffix}").unlink(missing_ok=True)
+        with closing(_open(draft, self._stamp)) as fresh, suppress(sqlite3.Error), fresh:  # there may be no room
+            fresh.executemany(_INSERT, _sound_rows(self.path, self._stamp))
+        self.set_aside = unused_name(self.path, "corrupt")
+        _move(self.path, self.set_aside, _SUFFIXES)
+        _move(draft, self.path, _SUFFIXES[::-1])
+        return _open(self.path, self._stamp)
 
 
 def read_values(path: Path, keys: Sequence[str], stamp: str = "") -> list[bytes | None]:
@@ -197,17 +241,9 @@ def _open(path: Path, stamp: str) -> sqlite3.Connection:
     return connection
 
 
-def _wait_until_readable(path: Path) -> None:
-    """Call it with no connection open, since closing the file drops SQLite's locks."""
-    gives_up_at_s = time.monotonic() + _READ_PATIENCE_S / _VERDICTS
-    while time.monotonic() < gives_up_at_s:
-        time.sleep(_PAUSE_S)
-        with suppress(OSError):
-            for file in filter(Path.exists, (path, Path(f"{path}-wal"))):
-                with opened(file) as descriptor:
-                    for start in range(0, os.fstat(descriptor).st_size, 1 << 20):
-                        os.pread(descriptor, 1 << 20, start)
-            return
+def _read_pages(descriptor: int) -> None:
+    for start in range(0, os.fstat(descriptor).st_size + 1, _PAGE_BYTES):
+        os.pread(descriptor, _PAGE_BYTES, start)
 
 
 def _open_to_read(path: Path) -> sqlite3.Connection:
@@ -244,13 +280,11 @@ def _check_version(connection: sqlite3.Connection, path: Path) -> int:
     return version
 
 
-def _set_aside(path: Path) -> Path:
-    aside = unused_name(path, "corrupt")
-    for suffix in ("-wal", "-shm", ""):  # the log first, so that it can never be replayed into the fresh file
+def _move(path: Path, target: Path, suffixes: Sequence[str]) -> None:
+    for suffix in suffixes:
         if (file := Path(f"{path}{suffix}")).exists():
-            file.rename(f"{aside}{suffix}")
+            file.rename(f"{target}{suffix}")
     sync(path.parent)
-    return aside
 
 
 def _sound_rows(path: Path, stamp: str) -> Iterator[tuple[str, bytes, bytes]]:

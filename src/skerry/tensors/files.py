@@ -1,5 +1,8 @@
 """Model files: plain safetensors, with the manifest as the one metadata key."""
 
+import errno
+import os
+import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -13,7 +16,7 @@ import safetensors
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
 from skerry.formats.canonical import canonical_json
 from skerry.formats.documents import Versioned
 from skerry.formats.layout import Layout
@@ -41,7 +44,7 @@ def _holds(path: Path, arrays: dict[str, NDArray[Any]], metadata: dict[str, str]
     def content(array: NDArray[Any]) -> object:
         return array.dtype, array.shape, array.tobytes()
 
-    with suppress(BadInput), _opened(path) as file:
+    with suppress(BadInput, OSError), _opened(path) as file:
         is_alike = file.metadata() == metadata and set(file.keys()) == set(arrays)
         return is_alike and all(content(file.get_tensor(name)) == content(array) for name, array in arrays.items())
     return False
@@ -104,12 +107,27 @@ def read_manifest(path: Path) -> Manifest | None:
 
 
 @contextmanager
-def _opened(path: Path) -> Iterator[Any]:
+def opened_tensors(path: Path) -> Iterator[Any]:
+    """Raises the system's errors as `OSError`, with their numbers, and damage as `SafetensorError`."""
     try:
         # In a mapped file, a bad sector would kill the process.
         with safetensors.safe_open(path, framework="numpy", backend="pread") as file:
             yield file
+    except (OSError, safetensors.SafetensorError) as error:
+        path.open("rb").close()  # the library says "not found" whenever it cannot open a file
+        if (told := re.search(r"\(os error (\d+)\)", str(error))) or isinstance(error, OSError):
+            number = int(told[1]) if told else errno.EIO
+            raise OSError(number, os.strerror(number), str(path)) from error
+        raise
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[Any]:
+    try:
+        with opened_tensors(path) as file:
+            yield file
     except FileNotFoundError as error:
         raise BadInput(f"{path}: no such file.") from error
     except (OSError, safetensors.SafetensorError) as error:
+        raise_if_of_disk(error, path)
         raise BadInput(f"{path}: not a readable safetensors file ({error}).") from error

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import torch
+from safetensors import SafetensorError
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
@@ -165,5 +166,5 @@ def _failure(error: BaseException) -> Failure:
         print(f"The trainer failed: {error if is_ours else traceback.format_exc()}", file=sys.stderr)
     if isinstance(error, UnreadableData):
         return Failure(problem, detail, "data")
-    may_pass = isinstance(error.__cause__, OSError | MemoryError | torch.OutOfMemoryError)
+    may_pass = isinstance(error.__cause__, OSError | SafetensorError | MemoryError | torch.OutOfMemoryError)
     return Failure(problem, detail, "task") if isinstance(error, BadInput) and not may_pass else Failure(problem)

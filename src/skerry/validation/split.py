@@ -19,6 +19,7 @@ from torch.utils.data import IterableDataset, Subset
 from skerry.data.batches import Data, row_count, skipped_rows
 from skerry.formats.plan import Withhold
 from skerry.planning.planner import LEAST_ROWS
+from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.undo import random_state_kept, seed_random_state
@@ -106,7 +107,7 @@ class Withholding:
         """And whether it is this run's."""
         for record in filter(None, (self.record, *self.earlier)):
             with suppress(OSError, msgspec.ValidationError):
-                if fields := record.read():
+                if fields := patiently(record.read):
                     return StoredCut.decode(fields), record is self.record
         return None, False
 

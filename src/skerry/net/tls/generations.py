@@ -14,6 +14,7 @@ import msgspec
 from skerry.formats.events import Emit
 from skerry.formats.plan import FIRST_STAMPED_VERSION, OBSERVER, Plan
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
+from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 
 
@@ -22,7 +23,7 @@ def with_earlier_retirements(identity: Identity, paths: Iterable[Path]) -> Ident
     least = dict(identity.generations)
     for path in paths:
         with suppress(OSError, msgspec.ValidationError):
-            known = msgspec.convert(Record(path, identity.authority_pem).read(), dict[str, int])
+            known = msgspec.convert(patiently(Record(path, identity.authority_pem).read), dict[str, int])
             least |= {name: max(number, least.get(name, FIRST_GENERATION)) for name, number in known.items()}
     return replace(identity, generations=least)
 
@@ -40,7 +41,7 @@ class Generations:
         self.has_heard = False  # from a site, since this process started
         if self._record and self._record.path.exists():
             try:
-                self._raise(recorded := msgspec.convert(self._record.read(), dict[str, int]))
+                self._raise(recorded := msgspec.convert(patiently(self._record.read), dict[str, int]))
             except (OSError, msgspec.ValidationError):
                 path = self._record.path
                 emit("disk_damaged", set_aside=path.replace(path.with_name(f"{path.name}.corrupt")).name)

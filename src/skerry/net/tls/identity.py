@@ -22,8 +22,10 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from cryptography.x509.oid import NameOID
 from msgspec import Meta, Struct
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, raise_if_of_disk
+from skerry.formats.documents import read_file
 from skerry.storage.files import write_atomically
+from skerry.storage.records import Record
 
 OBSERVER_NAME = "@observer"  # no site's name can start like this
 FIRST_GENERATION = 1
@@ -101,7 +103,7 @@ class Authority:
         authority_pem = self._certificate.public_bytes(Encoding.PEM).decode()
         fleet = _FleetFile(name, authority_pem, self._derive("knock"), self._file.generations)
         _write_private(folder / KEY_FILE, key_pem + certificate.public_bytes(Encoding.PEM))
-        _write_private(folder / FLEET_FILE, msgspec.json.encode(fleet))
+        _write_private(folder / FLEET_FILE, Record(folder / FLEET_FILE, "").encode(fleet))
 
     def _draft(self, subject: x509.Name, key: Ed25519PrivateKey) -> x509.CertificateBuilder:
         return x509.CertificateBuilder(
@@ -117,7 +119,7 @@ class Authority:
         return blake3(use.encode(), key=self._file.secret).digest()
 
     def _save(self) -> None:
-        _write_private(self._path, msgspec.json.encode(self._file))
+        _write_private(self._path, Record(self._path, "").encode(self._file))
 
 
 @dataclass(frozen=True)
@@ -146,6 +148,8 @@ class Identity:
                 context.load_cert_chain(folder / KEY_FILE)
                 context.load_verify_locations(cadata=fleet.authority_pem)
             except OSError as error:
+                if not isinstance(error, ssl.SSLError):  # whose numbers are not the system's
+                    raise_if_of_disk(error, folder / KEY_FILE)
                 raise BadInput(f"{folder}: the site's key cannot be loaded ({error}); {fix}") from None
         return cls(fleet.name, fleet.knock_key, fleet.generations, dialling, listening, fleet.authority_pem)
 
@@ -161,10 +165,8 @@ def named_in(certificate: x509.Certificate) -> tuple[str, int]:
 
 
 def _read(path: Path, form: type[_Stored], fix: str) -> _Stored:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=form)
-    except (OSError, msgspec.DecodeError) as error:
-        raise BadInput(f"{path} cannot be read ({error}); {fix}") from None
+    """A generation that is too high would retire a key in the whole fleet. Up to 0.8.0 there was no checksum."""
+    return read_file(path, lambda text: msgspec.convert(Record(path, "").decode(text), form), fix)
 
 
 def _write_private(path: Path, content: bytes) -> None:

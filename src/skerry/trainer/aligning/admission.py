@@ -10,6 +10,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.statistics.panel import REFUSED_READINGS
+from skerry.storage.patience import patiently
 from skerry.tensors.files import read_manifest
 from skerry.trainer.trainee import Trainee
 
@@ -19,7 +20,7 @@ def is_admitted(bundle: Bundle, trainee: Trainee) -> bool:
     if trainee.refusal or bundle.name in bundle.plan.training.keep_outliers:
         return not trainee.refusal
     with suppress(OSError, BadInput):
-        if average := read_manifest(bundle.average_path):
+        if average := patiently(lambda: read_manifest(bundle.average_path)):
             if trainee.steps:
                 return not _was_refused(bundle.name, average)
             return is_trusted(bundle.name, average, has_raw_readings=trainee.mixer.scales.has_raw_readings)

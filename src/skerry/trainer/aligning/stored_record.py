@@ -8,11 +8,12 @@ from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.storage.files import write_atomically
+from skerry.storage.patience import patiently
 
 
 def read_record(bundle: Bundle) -> PassRecord:
     with suppress(OSError, msgspec.DecodeError):
-        stored = StateFolder(bundle.state_dir).left_out.read_bytes()
+        stored = patiently(StateFolder(bundle.state_dir).left_out.read_bytes)
         plan, record = msgspec.json.decode(stored, type=tuple[str, PassRecord])
         if plan == bundle.plan.digest:
             return record
