@@ -70,7 +70,7 @@ def leave_room_for(count, folder, monkeypatch, write=module.write_tensors):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         write(*arguments)
 
-    monkeypatch.setattr(safetensors, "write_tensors", save_if_there_is_room)
+    monkeypatch.setattr(module, "write_tensors", save_if_there_is_room)
 
 
 def test_a_disk_with_room_for_only_two_still_takes_new_ones(checkpoints, tmp_path, monkeypatch):

@@ -8,6 +8,7 @@ The checksums cover the stamp of the run and the site. A file that is damaged or
 says nothing about a file, so it is raised until the caller gives up. What was passed over is renamed, never deleted.
 """
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -32,7 +33,7 @@ from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.storage.files import make_folder, remove, unused_name
-from skerry.storage.patience import patiently
+from skerry.storage.patience import pauses
 from skerry.tensors.files import opened_tensors, write_tensors
 from skerry.tensors.state import State
 
@@ -120,10 +121,13 @@ class Checkpoints:
 
     def last_patiently(self, *, weights_only: bool = False) -> Checkpoint | None:
         """Waits for a read error to pass."""
-        with suppress(OSError):
-            return patiently(
-                partial(self.last, weights_only=weights_only), lambda error: self._emit("disk_error", cause=str(error))
-            )
+        for tries, pause_s in enumerate(pauses()):
+            try:
+                return self.last(weights_only=weights_only)
+            except OSError as error:
+                if not tries:
+                    self._emit("disk_error", cause=str(error))
+            time.sleep(pause_s)
         return self.last(weights_only=weights_only, gives_up=True)
 
     def _last(self, paths: list[Path], weights_only: bool, gives_up: bool) -> tuple[Path, Checkpoint] | None:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -42,6 +43,7 @@ from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.formats.site_model import SiteModel
+from skerry.formats.status import Waiting
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
@@ -97,13 +99,7 @@ class Daemon:
         self._status_writer = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
         self.emit = self._status_writer.emit
         self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report)
-        control_db, piece_db = (
-            stack.enter_context(closing(SqliteDisk(path, bundle.stamp)))
-            for path in (folder.control_db, folder.piece_db)
-        )
-        self._disks = control_db, piece_db
-        for damaged in filter(None, (control_db.set_aside, piece_db.set_aside)):
-            self.emit("disk_damaged", set_aside=damaged.name)
+        control_db, piece_db = self._disks = [self._open(path, stack) for path in (folder.control_db, folder.piece_db)]
         records = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.generations.name}")
         identity = with_earlier_retirements(Identity.load(bundle.identity_dir), records)
         transport = TcpTransport(
@@ -145,10 +141,19 @@ class Daemon:
         self.snapshot()
         stack.callback(self._status_writer.post)
 
+    def _open(self, path: Path, stack: ExitStack) -> SqliteDisk:
+        disk = stack.enter_context(closing(SqliteDisk(path, self.bundle.stamp)))
+        if disk.set_aside:
+            self.emit("disk_damaged", set_aside=disk.set_aside.name)
+        return disk
+
     def snapshot(self, *, running: bool = True) -> Snapshot:
         self._status_writer.look_for_score()
         site = self.site.status()
-        site = replace(site, waiting=(*self._learner.waiting.values(), *site.waiting), site_model=self.site_model)
+        unread = (Waiting(f"its own disk ({error})", ()) for disk in self._disks if (error := disk.read_error))
+        site = replace(
+            site, waiting=(*unread, *self._learner.waiting.values(), *site.waiting), site_model=self.site_model
+        )
         return self._status_writer.renew(site, self.trainer.status, running=running)
 
     async def run(self, companion: Companion) -> None:

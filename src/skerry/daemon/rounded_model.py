@@ -65,6 +65,8 @@ def round_checkpoint(bundle: Bundle, bits: float) -> bytes:
     initial = StateFolder(bundle.state_dir).initial_weights(plan)
     if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
         raise Refusal("it has no checkpoint of the fleet's model yet")
+    if checkpoint.label.refused:
+        raise Refusal(f"it shares no weights: {checkpoint.label.refused}")
     try:
         encoded = Codec(plan.layout, bits, _pieces(plan)).encode(checkpoint.weights, initial, 1, 1, plan.seed)
     except Unfit as error:

@@ -11,6 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.ops.gradient_check import check_gradient
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
+from skerry.tasks.counting import hiding_rows
 from skerry.tasks.data_check import code_problem, far_targets
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
@@ -33,7 +34,7 @@ def check_model(bundle: Bundle) -> str:
 
 
 def check_data(bundle: Bundle) -> str:
-    task, site = site_task(bundle), site_info(bundle)
+    task, site, training = site_task(bundle), site_info(bundle), bundle.plan.training
     model, data, heldout = task.build_model(), task.site_data(site), task.site_heldout(site)
     agreement.check_reads(bundle.name, bundle.settings.columns)
     place = f"the data of {bundle.name}"
@@ -52,11 +53,11 @@ def check_data(bundle: Bundle) -> str:
     if heldout is not None:
         if task.loss is None:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
-        checked_headline(score(task, model, heldout), bundle.plan.training.metric, task.name)
+        checked_headline(scores := score(task, model, heldout, training.least_rows), training.metric, task.name)
     counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
-    if task.has_site_heldout and heldout is not None and not bundle.plan.training.hides(row_count(heldout)):
+    if task.has_site_heldout and heldout is not None and not training.hides(scores["rows"]):
         counts += ", which are too few to send a score of (training.least_rows)"
-    if not bundle.plan.training.hides(row_count(data)):
+    if not training.hides(hiding_rows(row_count(data), data, model, task.loss, training.least_rows)):
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"

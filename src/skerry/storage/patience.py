@@ -20,17 +20,15 @@ def pauses() -> Iterator[float]:
         pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
 
-def patiently(read: Callable[[], T], on_error: Callable[[OSError], None] = lambda _: None) -> T:
-    """Raises a read error only once it has lasted. `on_error` gets the first."""
-    for tries, pause_s in enumerate(pauses()):
+def patiently(read: Callable[[], T]) -> T:
+    """Raises a read error only once it has lasted."""
+    for pause_s in pauses():
         try:
             return read()
         except _ABSENT:
             raise
-        except OSError as error:
-            if not tries:
-                on_error(error)
-        time.sleep(pause_s)
+        except OSError:
+            time.sleep(pause_s)
     return read()
 
 

@@ -7,6 +7,7 @@ from numbers import Real
 from operator import add
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from msgspec import to_builtins
 from torch import Tensor, nn
@@ -20,6 +21,7 @@ from skerry.formats.plan import Kind
 from skerry.formats.score import BREACH, TALLY, Metric, headline, numbers
 from skerry.formats.tally import MOST_POOLED, Tally
 from skerry.tasks.comparisons import Compared
+from skerry.tasks.counting import are_known, hiding_rows, sparse_columns
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, compared, evaluated, split
 from skerry.tasks.projection import breach
@@ -41,20 +43,29 @@ class Prediction(NamedTuple):
     ranks: Tensor | None = None  # see `tasks.ranks`
 
 
-def score(task: Task, model: nn.Module, data: Data) -> Scores:
+def score(task: Task, model: nn.Module, data: Data, least_rows: int = 1) -> Scores:
     """`rows`, the usual scores for the kind of task, and the task's own metrics, which replace those of the same name.
 
-    A task that has neither gets `loss`, the mean of its own.
+    A task that has neither gets `loss`, the mean of its own. `rows` are those that have a target. A quantity that
+    fewer than `least_rows` of them have is left out, or else `rows` are only those.
     """
     with evaluating(model), task.blamed("scoring the model"):
         tally, rows = _tally(task.objective(model, data), model, data)
+        if tally and tally.kind == "quantities":
+            sparse, fewest = sparse_columns(tally.sums[0], least_rows)
+            tally = Tally(tally.kind, np.where(sparse, 0, tally.sums).tolist())
+            rows = rows if fewest >= least_rows else min(rows, round(fewest))
         scores = tally.scores() if tally else {}
         if tally and len(tally.sums[0]) <= MOST_POOLED:
             scores[TALLY] = to_builtins(tally)
         if task.metrics is not None:  # they are written for rows on the CPU, and may never have met a GPU
             scores |= _numbers(task.metrics(host_copy(model), unguarded(data)), task)
         scores = (scores or _own_loss(task, model, data)) | ({BREACH: share} if (share := breach(model)) else {})
-        return {"rows": rows or row_count(data), **scores}
+        if not tally:
+            rows = scores.get("rows", row_count(data))
+            with tolerated():  # a task's own metrics may take rows that make no batch
+                rows = hiding_rows(rows, data, model, task.loss, least_rows) if least_rows > 1 else rows
+        return {"rows": rows} | scores | {"rows": rows}
 
 
 def checked_headline(scores: Scores, chosen: Metric | None, task_name: str) -> Metric | None:
@@ -148,13 +159,13 @@ def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> 
 
 
 def _tally(objective: Objective, model: nn.Module, data: Data) -> tuple[Tally | None, int]:
-    """With the number of rows that could be used."""
+    """With the number of rows that have a target."""
     tallies, rows = [], 0
     for count, batch in counted(data, BATCH_ROWS):
         if not (objective.kind and (guessed := _predicted(objective, model, batch))):
             return None, 0
         tallies.append(tally_of(objective.kind, *guessed[:3]))
-        rows += count
+        rows += round(count * float(are_known(guessed.targets).any(1).double().mean()))
     return reduce(add, tallies), rows
 
 

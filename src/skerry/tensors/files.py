@@ -1,7 +1,6 @@
 """Model files: plain safetensors, with the manifest as the one metadata key."""
 
 import errno
-import os
 import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -116,8 +115,8 @@ def opened_tensors(path: Path) -> Iterator[Any]:
     except (OSError, safetensors.SafetensorError) as error:
         path.open("rb").close()  # the library says "not found" whenever it cannot open a file
         if (told := re.search(r"\(os error (\d+)\)", str(error))) or isinstance(error, OSError):
-            number = int(told[1]) if told else errno.EIO
-            raise OSError(number, os.strerror(number), str(path)) from error
+            (numbered := OSError(str(error))).errno = int(told[1]) if told else errno.EIO
+            raise numbered from error
         raise
 
 

@@ -20,6 +20,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
+from skerry.tasks.counting import hiding_rows
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
@@ -86,6 +87,7 @@ def train(bundle: Bundle, device: str) -> None:
         counts = label_counts(data) if objective.kind == "classes" else None
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
             rows = usable_rows(data)
+        rows = hiding_rows(rows, data, model, task.loss, plan.training.least_rows)
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
@@ -95,7 +97,7 @@ def train(bundle: Bundle, device: str) -> None:
     data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])
     with _recounting(bundle), join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
-        if run.await_rows(partial(_count_rows, task, bundle)):
+        if run.await_rows(partial(_count_rows, task, bundle, model)):
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
@@ -119,9 +121,10 @@ def train(bundle: Bundle, device: str) -> None:
                 stepper.update(run.progress)
 
 
-def _count_rows(task: Task, bundle: Bundle) -> int:
+def _count_rows(task: Task, bundle: Bundle, model: torch.nn.Module) -> int:
     with _reading_data():
-        return _usable_rows(bundle, task.site_data(site_info(bundle)))
+        data = task.site_data(site_info(bundle))
+        return hiding_rows(_usable_rows(bundle, data), data, model, task.loss, bundle.plan.training.least_rows)
 
 
 def _usable_rows(bundle: Bundle, data: Data) -> int:

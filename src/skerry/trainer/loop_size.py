@@ -1,7 +1,7 @@
 """Whether a user's loop has shown rows enough to hide each of them."""
 
 from collections.abc import Iterable, Sized
-from itertools import cycle, islice
+from itertools import compress, cycle, islice
 from typing import Any, TypeGuard
 
 import torch
@@ -10,6 +10,7 @@ from torch.utils.data import Subset, TensorDataset, default_collate
 
 from skerry.data.batches import Table
 from skerry.data.nested import leaves, rows_in
+from skerry.tasks.counting import are_known, labels_in, share_that_counts
 from skerry.trainer.feed import is_plain
 
 
@@ -18,7 +19,7 @@ class LoopSize:
 
     There are enough once so many have trained in one epoch, or so many different ones in any epochs, or so many of a
     table's are left after one for each batch that failed. A function's batches have no epochs, so they do not count
-    while they only go through the earlier ones again, in order.
+    while they only go through the earlier ones again, in order. Nor does a row whose labels are all -100 or NaN.
     """
 
     def __init__(self, least_rows: int) -> None:
@@ -48,7 +49,13 @@ class LoopSize:
             self.rows, self._left = None if self._are_enough(self._left - self.withheld_share * items) else 0, items
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
-        if is_flat and self._items is not None:
+        if (share := share_that_counts(batch)) < 1:
+            self._offered = round(share * rows_in(batch))
+            labels = labels_in(batch) if _shows_rows(parts) else None
+            rows = () if labels is None else compress(zip(*parts, strict=True), are_known(labels).any(1))
+            self._contents = tuple(map(_content, rows))
+            self._left -= rows_in(batch) - self._offered
+        elif is_flat and self._items is not None:
             self._offered, self._contents = rows_in(batch), ()
         elif _shows_rows(parts) and rows_in(batch) < self._least_rows:
             self._offered, self._contents = rows_in(batch), tuple(map(_content, zip(*parts, strict=True)))

@@ -24,6 +24,7 @@ from skerry.formats.score import Metric
 from skerry.formats.tally import CLEARLY, Tally
 from skerry.formats.traces import OwnScores
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.counting import are_known
 from skerry.tasks.loading import Task
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tasks.scoring import BATCH_ROWS, evaluating, predictions, tally_of
@@ -101,7 +102,7 @@ class OwnScore:
         with evaluating(model), torch.autocast("cpu", enabled=False):
             objective = self._task.objective(model, next(each for each in reversed(self._rows) if each is not None))
             guesses = predictions(objective, model, batches) if objective.kind == "classes" else []
-        if not guesses:
+        if not self._bundle.plan.training.hides(sum(int(are_known(each.targets).any(1).sum()) for each in guesses)):
             return 100.0
         tally = reduce(add, (tally_of("classes", *each[:3]) for each in guesses))
         return most_points(tally, sum(map(rows_in, batches)), self._bundle.plan.training.metric)

@@ -6,6 +6,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
+from msgspec.structs import replace
 from torch import Tensor
 
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
@@ -107,4 +108,6 @@ class Reporter:
             skip_cause=self._skip_cause,
             data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes(), *filter(None, [self.doubt])))),
         )
+        if self._trainee.size.rows is not None:  # a loop has not yet shown rows enough to hide each
+            status = replace(status, loss=None, accuracy=None, score=None)
         self._link.send(Report(status))

@@ -62,6 +62,8 @@ def fit_of(
                 batch, targets = with_leaves(batch, (each[are_rare] for each in batch)), targets[are_rare]
             if len(targets):
                 parts.append(lined_up(batch))
+                if (lines := len(parts[-1][2])) < min(len(targets), MOST_ROWS // 2):  # the other rows have no target
+                    rows -= len(targets) - lines
             if objective.kind == "quantities":
                 readings.append(_readings(arguments, len(targets)))
             if objective.kind == "classes" and targets.ndim == len(arguments) == 1 and torch.is_tensor(arguments[0]):

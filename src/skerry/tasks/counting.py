@@ -1,0 +1,89 @@
+"""Which rows count towards `least_rows`. A row without a target adds nothing to a sum, and so hides no other."""
+
+import math
+from collections.abc import Mapping, Sequence
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from skerry.data.batches import IGNORED, Data, for_model, labels_of, row_count
+from skerry.data.devices import ranges_checked, tolerated
+from skerry.data.nested import leaves, rows_in
+from skerry.data.usable import counted
+from skerry.tasks.objective import Loss
+from skerry.tasks.scaling.standardized import Standardized
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
+
+BATCH_ROWS = 16
+MOST_SPARSE = 0.05  # the share of the targets that a score may leave out with their columns
+
+
+def share_that_counts(batch: Any, model: nn.Module | None = None, own_loss: Loss | None = None) -> float:
+    """Of its rows: those that `own_loss` is seen to use, or else those whose labels are not all -100 or NaN."""
+    if own_loss is not None and model is not None and (used := _used_rows(own_loss, model, batch)) is not None:
+        return min(1.0, used / rows_in(batch))
+    return 1.0 if (labels := labels_in(batch)) is None else int(are_known(labels).any(1).sum()) / len(labels)
+
+
+def labels_in(batch: Any) -> Tensor | None:
+    """If it plainly has some for each row."""
+    labels = batch.get("labels") if isinstance(batch, Mapping) else labels_of(batch)
+    if not (isinstance(labels, Tensor) and labels.layout == torch.strided and not labels.is_nested):
+        return None
+    return labels if labels.numel() and labels.shape[:1] == (rows_in(batch),) else None
+
+
+def hiding_rows(rows: int, data: Data, model: nn.Module, own_loss: Loss | None, least_rows: int) -> int:
+    """A site's usable `rows`, unless so many do not count that too few are left: then those."""
+    found = read = 0
+    with random_state_kept():
+        for count, batch in islice(counted(data, BATCH_ROWS), row_count(data) // BATCH_ROWS + 1):
+            found, read = found + round(count * share_that_counts(batch, model, own_loss)), read + count
+            if found >= least_rows:
+                return rows
+    return max(1, min(rows, found)) if found < read else rows
+
+
+def are_known(targets: Tensor) -> Tensor:
+    """With a line for each row."""
+    return (targets.isfinite() if targets.is_floating_point() else targets.long() != IGNORED).reshape(len(targets), -1)
+
+
+def sparse_columns(counts: Sequence[float], least_rows: int) -> tuple[NDArray[np.bool_], float]:
+    """Each target has sums of its own, so each needs its own `least_rows`. `counts` are their rows.
+
+    Returns the columns to leave out, and the rows of the sparsest that stays. If that would leave out much, all stay.
+    """
+    rows = np.asarray(counts, float)
+    sparse = (rows < least_rows) & (rows[rows < least_rows].sum() <= MOST_SPARSE * rows.sum())
+    return sparse, float(rows[~sparse & (rows > 0)].min(initial=math.inf))
+
+
+def _used_rows(loss: Loss, model: nn.Module, batch: Any) -> int | None:
+    """None if that cannot be seen, or if it depends on the outputs or on chance, as where hard rows are mined."""
+    with tolerated(), modes_kept(model), buffers_kept(model), random_state_kept(), ranges_checked(model):
+        used = _rows_with_gradient(loss, model.eval(), batch := for_model(batch, model))
+        if used.sum() >= rows_in(batch) or used.equal(_rows_with_gradient(loss, model, batch)):
+            return int(used.sum())
+    return None
+
+
+def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
+    """The loss gets made-up outputs, since a row that the model has just right may have no gradient either."""
+    calls, shapes = list[Tensor](), {each.shape[1:] for each in leaves(batch) if isinstance(each, Tensor)}
+
+    def made_up(_: nn.Module, arguments: tuple[Any, ...], outputs: Tensor) -> Tensor:
+        is_picked = arguments and len(outputs) == len(arguments[0]) and arguments[0].shape[1:] in shapes
+        if not (is_picked or len(outputs) == rows_in(batch)):
+            raise LookupError("the outputs do not show their rows")
+        calls.append(torch.empty_like(outputs).uniform_(0.25, 0.75).requires_grad_())
+        return calls[-1].clone()
+
+    inner = model.model if isinstance(model, Standardized) else model
+    with torch.enable_grad(), torch.compiler.set_stance("force_eager"), inner.register_forward_hook(made_up):
+        slopes = torch.autograd.grad(loss(model, batch), calls)
+    return torch.cat([each.nan_to_num(0).reshape(len(each), each.shape[1:].numel()).ne(0).any(1) for each in slopes])

@@ -1,0 +1,100 @@
+"""Rows without a target hide no other, so they do not count towards `least_rows`."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, TensorDataset
+
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.rounded_model import round_checkpoint
+from skerry.learning.influence.fit import fit_of
+from skerry.net.transport import Refusal
+from skerry.ops.fetch import planned_weights
+from skerry.tasks.counting import hiding_rows
+from skerry.tasks.scoring import score
+from skerry.tensors.files import write_state
+from skerry.trainer.loop_size import LoopSize
+from tests.tasks.test_valid_pytorch import SITE, task_with
+from tests.trainer.sites import still_fleet
+
+CODED = """
+def build_model(): return nn.Linear(4, 1)
+Y = 5 * X[:, :1].clone()
+Y[:-KNOWN] = -9999
+def loss(model, batch):
+    x, y = batch
+    known = y != -9999
+    return """
+UNLABELLED = {
+    "-100": "Y[:-KNOWN] = -100",
+    "ignore_index": "Y[:-KNOWN] = -1\nloss = nn.CrossEntropyLoss(ignore_index=-1)",
+    "picked outputs": CODED + "F.mse_loss(model(x)[known], y[known])",
+    "picked rows": CODED + "F.mse_loss(model(x[known[:, 0]]), y[known[:, 0]])",
+    "a factor": CODED + "((model(x) - y).square() * known).sum() / known.sum()",
+    "where": CODED + "torch.where(known, model(x) - y, 0).abs().mean()",
+}
+ALL_COUNT = {
+    "hinge": "def loss(model, batch): return F.multi_margin_loss(30 * model(batch[0]), batch[1])",
+    "mined": "def loss(m, b): return F.cross_entropy(m(b[0]), b[1], reduction='none').topk(2).values.mean()",
+    "entropy too": "Y[3:] = -100\ndef loss(m, b): return F.cross_entropy(o := m(b[0]), b[1]) + o.square().mean()",
+}
+
+
+def counted(folder, more):
+    task = task_with(folder, more)
+    model, data = task.build_model(), task.site_data(SITE)
+    fit = fit_of(task.objective(model, data), model, [(data.features, data.labels)], 48, only_names=True)
+    return SimpleNamespace(
+        weight=hiding_rows(400, data, model, task.loss, 48), scores=score(task, model, data, 48), fit=fit
+    )
+
+
+@pytest.mark.parametrize("how", UNLABELLED)
+def test_rows_that_the_loss_leaves_out_do_not_count(tmp_path, how):
+    found = counted(tmp_path, "KNOWN = 40\n" + UNLABELLED[how])
+    assert found.weight == found.scores["rows"] == 40
+    assert found.fit is None or how in ("picked rows", "a factor", "where")  # whose codes stay among the targets
+
+
+@pytest.mark.parametrize("how", UNLABELLED)
+def test_a_site_with_enough_that_count_keeps_its_weight(tmp_path, how):
+    found = counted(tmp_path, "KNOWN = 48\n" + UNLABELLED[how])
+    assert (found.weight, found.scores["rows"]) == (400, 48 if "tally" in found.scores else 400)
+
+
+@pytest.mark.parametrize("how", ALL_COUNT)
+def test_a_row_counts_if_some_outputs_would_give_it_a_gradient(tmp_path, how):
+    assert counted(tmp_path, ALL_COUNT[how]).weight == 400
+
+
+@pytest.mark.parametrize(("known", "rows", "counts"), [(1, 400, [400, 0]), (40, 40, [400, 40]), (48, 400, [400, 48])])
+def test_each_quantity_needs_rows_of_its_own(tmp_path, known, rows, counts):
+    two = "\ndef build_model(): return nn.Linear(4, 2)\nY = torch.cat([5 * X[:, 1:2], Y], 1)"
+    scores = counted(tmp_path, f"KNOWN = {known}\n" + UNLABELLED["picked outputs"] + two).scores
+    assert (scores["rows"], scores["tally"][1][0]) == (rows, counts)
+
+
+@pytest.mark.parametrize("gap", [-100, float("nan")])
+@pytest.mark.parametrize("known", [3, 47, 48])
+def test_a_loop_must_show_enough_rows_with_a_label(gap, known):
+    labels = torch.where(torch.arange(200) < known, 1, gap)
+    loader, size = DataLoader(TensorDataset(torch.randn(200, 4), labels), 64, shuffle=True), LoopSize(48)
+    size.take_loader(loader)
+    for _ in range(30):
+        for number, batch in enumerate(loader):
+            size.offer(batch, begins_epoch=not number)
+            size.count()
+    assert (size.rows is None) == (known >= 48)
+
+
+def test_a_refused_site_sends_no_snapshot(tmp_path):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    write_state(StateFolder(bundle.state_dir).initial, bundle.plan.layout, weights := planned_weights(bundle))
+    label = {"steps": 9, "weight": 1600, "typical_weight": 1600, "behind": False}
+    Checkpoints.of(bundle).write(Checkpoint(Label(**label), weights, {}))
+    assert round_checkpoint(bundle, 8)
+    Checkpoints.of(bundle).write(Checkpoint(Label(**label, refused=LoopSize(48).problem), weights, {}))
+    with pytest.raises(Refusal, match="least_rows"):
+        round_checkpoint(bundle, 8)
