@@ -9,6 +9,7 @@ from torch.utils.data import DataLoader, TensorDataset
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import round_checkpoint
+from skerry.data.batches import Rows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
@@ -18,6 +19,7 @@ from skerry.tensors.files import write_state
 from skerry.trainer.loop_size import LoopSize
 from tests.tasks.test_valid_pytorch import SITE, task_with
 from tests.trainer.sites import still_fleet
+from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
 
 CODED = """
 def build_model(): return nn.Linear(4, 1)
@@ -87,6 +89,35 @@ def test_a_loop_must_show_enough_rows_with_a_label(gap, known):
             size.offer(batch, begins_epoch=not number)
             size.count()
     assert (size.rows is None) == (known >= 48)
+
+
+def masked_loss(model, batch):
+    return torch.nn.functional.mse_loss(model(batch[0])[batch[1] != -9999], batch[1][batch[1] != -9999])
+
+
+def masked_by_hand(model, batch):
+    return ((model(batch[0]) - batch[1]).square() * (batch[1] != -9999)).mean()
+
+
+@pytest.mark.parametrize("loss", [masked_loss, masked_by_hand])
+@pytest.mark.parametrize(("every", "is_sent"), [(2, True), (40, False)])
+def test_the_seal_gets_sums_only_of_enough_rows_with_a_target(judge, loss, every, is_sent):  # noqa: F811
+    def thinned(rows):
+        rows.labels[torch.arange(len(rows)) % every > 0] = -9999
+        return rows
+
+    sites, heldout = [thinned(climate(1)) for _ in range(4)], thinned(climate(1, 200))
+    sent = judge(sites, linear([[8]]), linear([[10]]), loss=loss, site_heldout=lambda _: heldout)[0]
+    assert bool(sent.final) == bool(sent.heldout) == is_sent
+    assert not is_sent or sent.heldout.rows == 100
+
+
+def test_the_seal_gets_no_sums_of_a_quantity_that_one_row_has(judge):  # noqa: F811
+    sites = [Rows(rows.features, rows.labels.repeat(1, 2)) for rows in map(climate, range(5))]
+    (heldout := sites.pop()).labels[1:, 1] = -9999
+    sent = judge(sites, linear([[8], [8]]), linear([[10], [10]]), loss=masked_loss, site_heldout=lambda _: heldout)[0]
+    first, second = zip(*sent.heldout.final.tally.sums, strict=True)
+    assert all(first) and not any(second)
 
 
 def test_a_refused_site_sends_no_snapshot(tmp_path):

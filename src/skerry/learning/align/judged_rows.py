@@ -15,6 +15,7 @@ from torch.utils.data import IterableDataset, Subset, TensorDataset
 from skerry.data.batches import Data, Rows, Table, in_order, row_count, skipped_rows, unguarded
 from skerry.data.nested import leaves, rows_in
 from skerry.data.sifting import Cause, Drawn, numbered, unusable
+from skerry.tasks.counting import are_known, share_that_counts, sparse_columns
 from skerry.tasks.scoring import BATCH_ROWS
 from skerry.validation.sums import Trial
 
@@ -35,6 +36,7 @@ class JudgedRows:
     tried: dict[str, Trial] = field(default_factory=dict)
     skipped: set[int] = field(default_factory=set)  # the average cannot score them, as training could not
     lost: set[int] = field(default_factory=set)  # only the candidate cannot, so they count against it
+    share_in_loss: float | None = None  # of the rows, if a task's loss has been tried on them
     _attempt: Attempt | None = None
 
     @classmethod
@@ -64,6 +66,21 @@ class JudgedRows:
     @property
     def lost_share(self) -> float:
         return len(self.lost) / (len(self.lost) + len(self) or 1)
+
+    def counting(self, least_rows: int) -> int:
+        """How many of them hide each other. A quantity that hardly any of them has is left out of the guesses."""
+        known = [are_known(each.targets) for each in self.tried["average"].guesses] if "average" in self.tried else []
+        if not known:
+            by_labels = sum(rows_in(batch) * share_that_counts(batch) for batch in self.batches)
+            return round(by_labels if self.share_in_loss is None else self.share_in_loss * len(self))
+        rows, first = len(self) - sum(int((~each.any(1)).sum()) for each in known), self.tried["average"].guesses[0]
+        if first.classes or first.ranks is not None or len({each.shape[1] for each in known}) > 1:
+            return rows
+        sparse, fewest = sparse_columns(torch.cat(known).sum(0).tolist(), least_rows)
+        for trial in self.tried.values() if sparse.any() else ():
+            gaps = torch.from_numpy(sparse)
+            trial.guesses[:] = [x._replace(targets=x.targets.masked_fill(gaps, math.nan)) for x in trial.guesses]
+        return rows if fewest >= least_rows else min(rows, round(fewest))
 
     def checked(self, data: Data, wanted: int) -> "JudgedRows":
         """Raises if most of the rows are missing because their files cannot be read."""

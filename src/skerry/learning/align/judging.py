@@ -31,6 +31,7 @@ from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
 from skerry.tasks.conversion import in_spreads, spreads_of
+from skerry.tasks.counting import share_that_counts
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_state
 from skerry.tasks.objective import Objective
@@ -94,7 +95,7 @@ class Judging:
         gradients.leave_unjudged(withheld.skipped | withheld.lost)
         if withheld and (weighted := list(gradients.weighted_judging)):
             withheld.batches, withheld.weights = map(list, zip(*weighted, strict=True))
-        if self.training.hides(self.rows) and not self.training.hides(round(len(withheld) / gradients.repeats)):
+        if self.training.hides(self.rows) and not self.training.hides(self._count(withheld, gradients.repeats)):
             with self.noting("withheld"):
                 others = islice(gradients.batches, math.ceil(self.training.least_rows / BATCH_ROWS))
                 filled = JudgedRows.of(numbered([*withheld.batches, *others]))
@@ -181,6 +182,13 @@ class Judging:
         for name in self._each_model(gradients, names=RIVALS) if rows else ():
             with evaluating(self.model):
                 rows.sift(name, by_loss or by_plain_loss, by_guesses)
+            if name == "average" and objective.own_loss and rows:
+                shares = (rows_in(x) * share_that_counts(x, self.model, objective.own_loss) for x in rows.batches)
+                rows.share_in_loss = sum(shares) / len(rows)
+
+    def _count(self, rows: JudgedRows, repeats: float = 1.0) -> int:
+        """Every sum that leaves the site goes by this."""
+        return round(rows.counting(math.ceil((self.training.least_rows - 0.5) * repeats)) / repeats)
 
     def _sift_in_loop(self, loop: Loop, rows: JudgedRows) -> Iterator[Any]:
         """A loop skips whole batches, and so does this. Only what the candidate alone fails on is searched."""
@@ -300,7 +308,7 @@ class Judging:
             withheld = filled = JudgedRows()
         if withheld.tried:
             unseen = summing(
-                max(1, round(len(withheld) / gradients.repeats)),
+                max(1, self._count(withheld, gradients.repeats)),
                 shares=torch.cat(withheld.weights) if withheld.weights else None,
                 repeats=gradients.repeats,
                 goes_by_loss=is_uneven
@@ -310,15 +318,16 @@ class Judging:
                 self.judged.append(Judged(unseen, withheld.tried))
             sums = replace(sums, sampled_rows=sums.rows * gradients.is_sampled)
         if not self.training.hides(sums.rows):
-            count, vote = min(self.rows, len(filled)), vote_of(sums)
+            count, vote = self._count(filled, max(1, len(filled) / max(1, self.rows))), vote_of(sums)
             sums = summing(count).sums(filled.tried) if filled.tried and self.training.hides(count) else none
             trained = sums.rows - (0 if gradients.is_sampled else vote.rows)
             sums = replace(sums, vote=vote, stands_in=bool(sums.rows), sampled_rows=max(0, trained), by_site=())
         if wanted is not None:
             sums = replace(sums, wanted=folded(Tally("classes", [(self.rows * wanted / wanted.sum()).tolist()] * 2)))
-        held = summing(len(heldout)).sums(heldout.tried) if heldout.tried else none
+        count = self._count(heldout)
+        held = summing(count).sums(heldout.tried) if heldout.tried and self.training.hides(count) else none
         if held.final:
-            self.judged.append(Judged(summing(len(heldout)), heldout.tried))
+            self.judged.append(Judged(summing(count), heldout.tried))
         sets = withheld, heldout
         return replace(
             sums,
