@@ -33,6 +33,7 @@ from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Interrupted
 from skerry.waiting import Backoff, Signal, change, now, race, until
 
+FAR_AHEAD = 3  # rounds
 CANDIDATES_POLLED = 4  # after a parent has failed, since its region may have gone with it
 LONGEST_WAIT_PATIENCES = 8  # past the overdue time, for a child that answers polls and still sends nothing
 QUICK_LOOKS, QUIET_GROWTH = 12, 1.25  # later ones get ever rarer, so that a long wait costs few calls
@@ -313,7 +314,7 @@ class SliceSum:
         return set(filter(self._peers.is_up, peers - polled))
 
     async def _poll(self, peer: int, *, may_lag: bool = False, may_stray: bool = True) -> None:
-        reply = await self._round.ask(peer, PollTotal(self._name))
+        reply = await self._ask_for_total(peer)
         self._checking.discard(peer)
         if reply and reply.total:
             self.settle(reply.total)
@@ -328,6 +329,14 @@ class SliceSum:
         elif self._peers.is_up(peer):
             self._unwilling.add(peer)
         self._changed.fire()
+
+    async def _ask_for_total(self, peer: int) -> AlignReply | None:
+        """In an overloaded fleet the total is mostly on its way, so only a second call asks for a copy."""
+        if self._round.context.slowness > 1:
+            reply = await self._round.ask(peer, PollTotal(self._name, least_rounds=self._name.round + FAR_AHEAD))
+            if self.total or not reply or reply.total or reply.rounds <= self._name.round:
+                return reply
+        return await self._round.ask(peer, PollTotal(self._name))
 
     def settle(self, total: Total) -> None:
         self.total = self.total or total
