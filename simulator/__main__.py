@@ -9,7 +9,7 @@ from typing import Any
 
 import click
 
-from simulator import visit_faults, weather
+from simulator import healing, visit_faults, weather
 from simulator.fleet import Event
 from simulator.plans import HOUR_S, Setting
 from simulator.scenario import Outcome, run_seed
@@ -23,7 +23,11 @@ def _parse_seeds(text: str) -> range:
     return range(int(first), int(end))
 
 
-def _run(seed: int, small: bool, finish: bool, churn: bool, whole: bool, lasting: bool) -> tuple[Outcome, list[Event]]:
+def _run(
+    seed: int, small: bool, finish: bool, churn: bool, whole: bool, lasting: bool, heals: bool
+) -> tuple[Outcome, list[Event]]:
+    if heals:
+        return healing.run_seed(seed, whole=whole)
     if lasting:
         return visit_faults.run_lasting(seed)
     if churn:
@@ -49,6 +53,7 @@ def _outcome(seed: int, *kinds: bool) -> Outcome:
 @click.option(
     "--lasting", is_flag=True, help="Instead, strike one site in whole passes for a day. No seal may be late."
 )
+@click.option("--healing", "heals", is_flag=True, help="Instead, one fault that heals, beside a twin without it.")
 @click.pass_context
 def main(
     context: click.Context,
@@ -61,12 +66,14 @@ def main(
     churn: bool,
     whole: bool,
     lasting: bool,
+    heals: bool,
 ) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
+    kinds = small, finish, churn, whole, lasting, heals
     if seed is not None:
-        outcome, history = _run(seed, small, finish, churn, whole, lasting)
+        outcome, history = _run(seed, *kinds)
         lines = [*(history if trace else ()), outcome.setting, *outcome.summary, outcome.broken or outcome.ending]
         click.echo("\n".join(map(str, lines)))
         context.exit(bool(outcome.broken))
@@ -74,7 +81,7 @@ def main(
     faults: Counter[str] = Counter()
     cut_short: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn, whole, lasting) for seed in seeds]):
+        for run in as_completed([pool.submit(_outcome, seed, *kinds) for seed in seeds]):
             outcome = run.result()
             endings[outcome.ending] += 1
             faults += outcome.faults

@@ -9,12 +9,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from simulator.annals import Annals
 from simulator.stand_ins import StandInLearner, padded, passes_in, stand_in_correction, unpadded
 from skerry.formats.align import TurnReport
 from skerry.formats.chunks import index_of, name_of
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
-from skerry.merge.align.trainer_port import Begin, End, Offer, Totals, TrainerPort
+from skerry.merge.align.trainer_port import Again, Begin, End, Offer, Totals, TrainerPort
 from skerry.tensors.correction import correction_bytes
 
 
@@ -61,7 +62,7 @@ def quirk_of(site: int) -> int:
     return site if site % 7 == 5 else 0
 
 
-async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearner, emit: Emit) -> None:
+async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearner, emit: Emit, annals: Annals) -> None:
     """The optimizer's state names the sites whose gradients are in the model, so that a manifest can be checked."""
     assert plan.align
     sums, offer, before, shapers = plan.align.sums, Offer(), 0, 0
@@ -77,6 +78,9 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 assert missed == [slice for slice, sites in enumerate(heard) if not sites >> site & 1]
                 learner.heard.append(min(sites.bit_count() for sites in heard))
                 offer, shapers = Offer(offer.tag, offer.passes + 1, lineage), reduce(or_, heard, shapers)
+                annals.most_passes = max(annals.most_passes, before + offer.passes)
+            case Again():
+                offer = Offer(offer.tag, offer.passes, offer.lineage)
             case End():
                 passes = before + offer.passes
                 correction = stand_in_correction(plan, offer.lineage, passes, quirk_of(site), is_last=turn.is_closing)
@@ -91,6 +95,9 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 continue
         if order.wanted:
             await asyncio.sleep(learner.gradient_s)
+            if learner.are_batches_bad():
+                offer.has_failed = True
+                continue
             size = sums.each_pass
             offer.addends = [
                 encode(offer.passes, offer.lineage, 1 << site, size.addend_bytes / size.slices)

@@ -39,6 +39,8 @@ class Annals:
         self.states = [PartState(part) for part in range(len(sizes))]  # a state's name is its place
         self.corrections: dict[str, list[PartState]] = {}
         self.steerings = 0
+        self.most_passes = 0  # of either kind, in any weights
+        self.was_judged = False  # the seal has asked some site to score a correction
         self._views = {(part, Lineage()): View(Lineage(), part) for part in range(len(sizes))}
 
     def view(self, part: int, lineage: Lineage) -> View:
@@ -70,6 +72,7 @@ class Annals:
 
     def _add(self, state: PartState) -> int:
         self.states.append(state)
+        self.most_passes = max(self.most_passes, state.steps)
         return len(self.states) - 1
 
 

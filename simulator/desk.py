@@ -59,7 +59,13 @@ class StandInDesk:
         return self._lineages and list(self._lineages)
 
     def reading(self) -> bytes | None:
-        return _message(READING_BYTES, "reading", self._site) if self._views and self._learner.may_align else None
+        return _message(READING_BYTES, "reading", self._site) if self.can_write() else None
+
+    def can_write(self) -> bool:
+        return bool(self._views) and self._learner.is_trainer_working
+
+    def awaited(self) -> str | None:
+        return None
 
     async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
         assert readings and 0 <= progress <= 1 and 0 <= share <= 1, (progress, share)
@@ -101,7 +107,7 @@ class StandInDesk:
     async def gradients(self, steering: bytes, within_s: float, size: float) -> Sequence[bytes] | None:
         assert 0 < size <= 1
         serial, weights = _steering(steering).serial, self._plan.layout.size * self._slowness()
-        if self.reading() is None:
+        if self.reading() is None or self._learner.are_batches_bad():
             return None
         taken_at = [self._annals.view(part, held.lineage).state for part, held in enumerate(self._views)]
         rows_s = self._learner.gradient_s + ROW_S * self._visits.rows * weights
@@ -129,6 +135,10 @@ class StandInDesk:
         names = [_state(part, state) for part, state in enumerate(states)]
         for part in range(len(states)):
             await self._work(part, CORRECTION_S)
+        while self._learner.may_align and not (self.can_write() or self._learner.is_trainer_lost):  # it hangs
+            await asyncio.sleep(1)
+        if not self.can_write():
+            return None
         made = [self._annals.states[name] for name in names]
         steps = sum(share * each.steps for share, each in zip(self._shares, made, strict=True))
         chunks = stand_in_correction(

@@ -10,7 +10,7 @@ from random import Random
 from typing import Literal
 
 from simulator.disk import Platter
-from simulator.fleet import Event, Fleet, Machine
+from simulator.fleet import Event, Fleet, Machine, TrainerFault
 from simulator.network import Cut, Link, Noise
 from simulator.stand_ins import CHECKPOINT
 from skerry.fleet.cells import lost_disks_survived
@@ -187,6 +187,20 @@ class Trouble:
         self._note("broken trainer", [site])
         self.fleet.machines[site].trainer_broken = True
         return lambda: None
+
+    def upset_trainers(self, sites: Iterable[int], fault: TrainerFault) -> Heal:
+        """Their daemons go on."""
+        machines = [self.fleet.machines[site] for site in sites]
+        self._note(f"trainer {fault}", (machine.site for machine in machines))
+
+        def set_fault(fault: TrainerFault | None) -> None:
+            for machine in machines:
+                machine.trainer_fault = fault
+                if incarnation := machine.incarnation:
+                    incarnation.process.call_soon(incarnation.trainer_changed.fire)
+
+        set_fault(fault)
+        return lambda: set_fault(None)
 
     def gossip_greedily(self, site: int) -> Heal:
         self._note("greedy gossip", [site])

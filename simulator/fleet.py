@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from random import Random
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 from unittest import mock
 
 from simulator import aligner
@@ -37,8 +37,10 @@ from skerry.formats.manifest import Manifest
 from skerry.formats.messages import Gossip, Order
 from skerry.formats.plan import Plan
 from skerry.tensors.state import State
+from skerry.waiting import Signal, race, until
 
 T = TypeVar("T")
+TrainerFault = Literal["fails", "hangs", "bad batches"]
 GENUINE = bytes(64)  # stands for the observer's signature
 SYNC_S = 0.001, 0.02  # the range of an fsync
 FREEZE_S = 0.05, 0.5
@@ -73,6 +75,7 @@ class Machine:
     clock_error_s: float = 0.0
     trainer_broken: bool = False
     trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
+    trainer_fault: TrainerFault | None = None
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
     slowness: float = 1.0  # of its arithmetic in whole passes
     incarnation: "Incarnation | None" = None  # while a process runs
@@ -101,6 +104,8 @@ class Incarnation:
         learner.make_desk = lambda: StandInDesk(
             fleet.plan, machine.site, fleet.annals, self.control_db, learner, lambda: machine.slowness
         )
+        learner.are_batches_bad = lambda: machine.trainer_fault == "bad batches"
+        learner.annals = fleet.annals
         host = Host(
             self.transport,
             self.control_db,
@@ -116,7 +121,7 @@ class Incarnation:
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
         self._relay = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._relay.follow)
-        self.learner = learner
+        self.learner, self.trainer_changed = learner, Signal()
         process.create_task(self._run())
 
     def ask(self, question: Callable[[Site], T]) -> T:
@@ -147,11 +152,23 @@ class Incarnation:
         await self._relay.run()
 
     async def _align(self) -> None:
+        machine = self._machine
+
+        def is_down() -> bool:
+            return machine.trainer_fault in ("fails", "hangs")
+
+        while True:
+            if is_down():
+                losing = self.learner.lose_trainer(hangs=machine.trainer_fault == "hangs")
+                await race(losing, until(lambda: not is_down(), self.trainer_changed))
+            else:
+                await race(self._run_trainer(), until(is_down, self.trainer_changed))
+
+    async def _run_trainer(self) -> None:
         await self.learner.start_trainer(self._machine.trainer_start_s)
         if self.site.align:
-            await aligner.follow(
-                self.site.align.trainer, self._fleet.plan, self._machine.site, self.learner, self._emit
-            )
+            fleet, port = self._fleet, self.site.align.trainer
+            await aligner.follow(port, fleet.plan, self._machine.site, self.learner, self._emit, fleet.annals)
 
     def _wall_clock(self) -> float:
         return self._fleet.plan.start_unix_s + self._fleet.now_s + self._machine.clock_error_s

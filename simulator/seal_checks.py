@@ -8,6 +8,7 @@ import numpy as np
 
 from simulator.broken import require
 from simulator.disk import Platter
+from simulator.ending_checks import check_passes_were_judged
 from simulator.fleet import Event, Fleet
 from simulator.plans import planned_passes
 from simulator.stand_ins import CHUNKS, apply_correction, passes_in
@@ -71,6 +72,7 @@ class SealChecks:
             "seal: the final manifest describes another average",
         )
         if fleet.plan.align:
+            check_passes_were_judged(fleet)
             self._was_judged(manifest)
             self._lists_who_shaped_it(manifest)
             self._names_what_cut_it_short(manifest)
@@ -110,7 +112,7 @@ class SealChecks:
             require(len(proposers) <= 1 + len(fleet.plan.cells), f"seal: without faults, {proposers} proposed")
 
     def _lists_who_shaped_it(self, manifest: Manifest) -> None:
-        """The stand-ins know whose gradients are in a model. After whole passes, lost steps' members are listed too."""
+        """The stand-ins know whose gradients are in a model."""
         sites = self._fleet.plan.sites
         for correction in manifest.corrections:
             made = [each for each in self._fleet.events("handed_over") if each.fields["digest"] == correction.id]
@@ -119,9 +121,7 @@ class SealChecks:
             require(made or states, "shaped: no trainer made the sealed correction")
             for shapers in [each.fields["shapers"] for each in made] or [0]:
                 real = reduce(or_, (state.members for state in states), shapers)
-                stepped = reduce(or_, (state.members for state in self._fleet.annals.states)) if states else 0
-                excused = 0 if self._is_undisturbed() else listed & stepped
-                require(real | excused == listed, f"shaped: by {real:b}, and not by {correction.shaped_by}")
+                require(real == listed, f"shaped: by {real:b}, and not by {correction.shaped_by}")
 
     def _names_what_cut_it_short(self, manifest: Manifest) -> None:
         """The stand-ins never stop gaining, so only a fault, an order or a model that loses leaves passes out."""

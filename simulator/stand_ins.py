@@ -15,6 +15,8 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from simulator.annals import Annals
+from skerry.daemon.trainer_server import COMEBACK_S
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
@@ -162,6 +164,8 @@ class StandInLearner:
     """
 
     make_desk: Callable[[], Desk]
+    are_batches_bad: Callable[[], bool]
+    annals: Annals
 
     def __init__(
         self, layout: Layout, site: int, steps: int, freeze_s: float, disk: Disk, publish: Publish, loss: Loss
@@ -186,8 +190,16 @@ class StandInLearner:
     async def start_trainer(self, delay_s: float) -> None:
         """A broken one never gets that far."""
         await (asyncio.sleep(delay_s) if self._steps else asyncio.Future())
-        self.may_align, self.is_trainer_starting = True, False
+        self.may_align, self.is_trainer_starting, self.is_trainer_lost = True, False, False
         self.has_trainer.set()
+
+    async def lose_trainer(self, *, hangs: bool) -> None:
+        """Runs until cancelled."""
+        self.may_align, self.is_trainer_starting = hangs and self.may_align, False
+        self.has_trainer.clear()
+        await asyncio.sleep(COMEBACK_S)
+        self.is_trainer_lost = True
+        await asyncio.Future()
 
     async def freeze(self) -> Trained:
         await asyncio.sleep(self._freeze_s)
@@ -222,6 +234,7 @@ class StandInLearner:
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld:
         assert self.has_average.is_set() and not self._is_scoring, "a trainer answers one question at a time"
         self._is_scoring = True
+        self.annals.was_judged |= correction is not None
         try:
             await self.has_trainer.wait()
             await asyncio.sleep(self._freeze_s)

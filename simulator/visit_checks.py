@@ -5,7 +5,6 @@ from simulator.broken import require
 from simulator.fleet import Fleet
 from skerry.formats.manifest import Manifest
 
-LEAST_STEPS, SPARE_STEPS = 0.7, 2  # of the passes that a manifest states
 LEAST_CALM_MEMBERS = 0.9  # of a cell
 LEAST_PROGRESS = 0.8  # by which the rate has fallen
 
@@ -28,9 +27,7 @@ def check_steps(fleet: Fleet, manifest: Manifest, *, is_undisturbed: bool) -> No
         return
     stated = min([manifest.corrections[0].passes, max(event.fields["passes"] for event in fleet.events("visits_over"))])
     steps = mean_steps(fleet, manifest)
-    require(
-        steps >= LEAST_STEPS * stated - SPARE_STEPS, f"steps: {stated} passes are stated, and {steps:.1f} were made"
-    )
+    require(abs(steps - stated) <= 1, f"steps: {stated} passes are stated, and {steps:.1f} were made")
     progress = max(state.steering.progress + state.steering.share / 2 for state in states)
     require(manifest.cut_short or progress >= LEAST_PROGRESS, f"steps: they ended at {progress:.2f} of the schedule")
     for state in states if is_undisturbed else ():

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES, marked
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES
 from skerry.formats.visits import VisitPlan
 from skerry.merge.visits import course as rules
 
@@ -10,7 +10,15 @@ ENDING_S, MERGE_S = 50, 4100
 PLAN = VisitPlan(LAPS, 600, 250, 4000, VISIT_BYTES, 0, visit_s=10, gradient_s=1, duration_s=4000, rows=256)
 
 
-def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False, plan=PLAN, unseen_s=lambda _: 0, merge_s=1e9):
+def run(
+    cost=VISIT_BYTES,
+    took_s=lambda _: 10,
+    is_dark=lambda *_: False,
+    plan=PLAN,
+    unseen_s=lambda _: 0,
+    merge_s=1e9,
+    finishers=None,
+):
     """Returns the last course, the bytes that each cell's members have left, and each visit's share.
 
     `unseen_s` is the time since the cutoff that no visit has counted, by the clock of a visit's caller.
@@ -25,19 +33,21 @@ def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False, plan=PL
         if rules.is_over(plan, course):
             return course, left, shares
         if course.affords[cell] >= 1:
-            before, course = course.progress, rules.ended(rules.begun(plan, course, cell), [cell], took_s(number))
+            before, course = course.progress, rules.ended(rules.begun(plan, course, cell), took_s(number))
             left[cell] -= cost
+            if finishers is not None and course.is_finishing:
+                finishers.setdefault(cell, course.progress)
             shares.append(course.progress - before)
     pytest.fail("the visits never ended")
 
 
 @pytest.mark.parametrize("cost", [900, 1000, 1100, 1500])
 def test_the_rate_has_fallen_when_the_bytes_are_spent_whatever_a_visit_costs(cost):
-    course, left, shares = run(cost)
+    course, left, shares = run(cost, finishers=(finishers := {}))
     assert course.progress > 0.99
     assert all(0 <= each < 1.6 * cost for each in left)
     assert max(shares) < 1.6 * min(shares)
-    assert marked(course.finished_by) == list(range(CELLS))
+    assert sorted(finishers) == list(range(CELLS))
     assert rules.cut_short(PLAN, course) == (SHORT_OF_BYTES if cost == 1500 else None)
 
 
@@ -84,11 +94,22 @@ def test_visits_whose_steps_are_lost_still_end_and_say_so():
         course = rules.counted(course, number % CELLS, [LAPS * VISIT_BYTES], [])
         if rules.is_over(PLAN, course):
             break
-        course = rules.ended(rules.begun(PLAN, course, number % CELLS), [], 10, steps=number / 2)
+        course = rules.ended(rules.begun(PLAN, course, number % CELLS), 10, steps=number / 2)
     assert (course.tries, rules.cut_short(PLAN, course)) == (225, rules.LOST_STEPS)
 
 
 @pytest.mark.parametrize(("laps", "duration_s"), [(1, 4000), (2, 4000), (4, 4000), (4, 150)])
 def test_the_last_lap_of_a_short_run_with_bytes_to_spare_finishes_it(laps, duration_s):
-    course, _, _ = run(plan=replace(PLAN, laps=laps, duration_s=duration_s))
-    assert marked(course.finished_by) == list(range(CELLS))
+    run(plan=replace(PLAN, laps=laps, duration_s=duration_s), finishers=(finishers := {}))
+    assert sorted(finishers) == list(range(CELLS))
+
+
+def test_a_cell_that_is_dark_for_two_laps_makes_nobody_a_finisher():
+    run(is_dark=lambda cell, lap: cell == 2 and lap in (17, 18), finishers=(finishers := {}))
+    assert min(finishers.values()) > rules.FINISHING
+
+
+def test_a_visit_without_a_step_is_made_up_until_the_deadline():
+    begun = rules.begun(PLAN, rules.first(PLAN, CELLS), 0)
+    early, late = (rules.ended(replace(begun, is_overdue=each), 10, 0, has_stepped=False) for each in (False, True))
+    assert (early.tries, early.progress, late.tries, late.progress) == (0, 0, 1, begun.progress)

@@ -201,19 +201,20 @@ def test_a_site_without_a_trainer_relays():
         assert duration_s(fleet) < 1.3 * fleet.plan.align.expected_s
 
 
-def test_trainers_that_keep_failing_at_one_pass_do_not_hold_the_fleet_for_ever():
+def test_trainers_that_keep_failing_at_one_pass_are_waited_for_by_name():
     exchange = TrainerPort.exchange
 
     async def failing(port, offer):
-        if offer.passes == 5:
+        if offer.passes == 5 and fleet.now_s < 3 * HOUR_S:
             await asyncio.sleep(30)
             offer = Offer()
         return await exchange(port, offer)
 
     with mock.patch.object(TrainerPort, "exchange", failing), aligning(6) as (fleet, _):
         fleet.record(fleet.machines[0], "FAULT failing trainers")
-        assert fleet.finish(within_s=3 * HOUR_S)
-        assert fleet.finals[0].manifest.cut_short == "no trainer took part in turn 1"
+        fleet.run_for(2 * HOUR_S)
+        assert "trainers that can go on with the passes" in [each.what for each in status(fleet, 0).waiting]
+        assert sealed(fleet).passes >= 0.9 * PASSES
 
 
 def test_slow_processors_make_the_fleet_late_and_cost_it_no_passes_and_few_bytes():

@@ -11,7 +11,7 @@ class RunClock:
     def __init__(self, plan: Plan, wall_clock: Callable[[], float]) -> None:
         self.wall_clock = wall_clock
         self.cutoff_s = plan.cutoff_s  # until an order moves it
-        self._start_unix_s = plan.start_unix_s
+        self._start_unix_s, self._merge_s = plan.start_unix_s, plan.duration_s - plan.cutoff_s
         self._tolerance_s = plan.link.patience_s / 2
         self._offset_s: float | None = None  # from monotonic to Unix time
         self._own_offset_s = 0.0  # the same for this machine's wall clock, when it was last looked at
@@ -21,6 +21,10 @@ class RunClock:
     def elapsed_s(self) -> float:
         """Since the run's start. Until the site has caught up, by its own wall clock."""
         return self._unix_s() - self._start_unix_s
+
+    def is_overdue(self) -> bool:
+        """Whether the merge has had its planned time. An order moves the deadline along with the cutoff."""
+        return self.elapsed_s() > self.cutoff_s + self._merge_s
 
     def error_s(self) -> float:
         return self.wall_clock() - self._unix_s()

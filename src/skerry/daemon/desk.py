@@ -49,18 +49,22 @@ class SiteDesk:
         self._reading: bytes | None = None
         self._read_trainer, self._is_reading_old = 0, False  # the first counts trainers, as they attach
         self._dialogue = asyncio.Lock()
+        self._awaited: str | None = None
 
     async def open(self) -> Sequence[int]:
         drawer = await asyncio.to_thread(Drawer, self._folder.views, self._digest())
         told = asyncio.Future[Kinds]()
         self._reader = asyncio.create_task(self._keep_reading(told))
         if (kinds := await asyncio.to_thread(drawer.read, KINDS, Kinds)) is None:
+            self._awaited = "its trainer, to take part in the passes"
             await asyncio.to_thread(drawer.write, KINDS, kinds := await told)
+        self._awaited = None
         while not self._saved:
             await self._mend_average()
             try:
                 self._saved = await asyncio.to_thread(self._restored, kinds, drawer)
-            except BadInput:
+            except (BadInput, OSError):
+                self._awaited = "its own disk (it cannot read the average)"
                 await asyncio.sleep(DISK_PAUSE_S)
         return [each.part.size for each in self._saved]
 
@@ -75,6 +79,12 @@ class SiteDesk:
 
     def reading(self) -> bytes | None:
         return self._reading if self._has_working_trainer() else None
+
+    def can_write(self) -> bool:
+        return bool(self._saved) and self._has_working_trainer()
+
+    def awaited(self) -> str | None:
+        return None if self._saved else self._awaited
 
     async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
         def work() -> bytes:
@@ -118,6 +128,8 @@ class SiteDesk:
         weights = [partial(self._of(part).part.states, state) for part, state in enumerate(states)]
         await self._mend_average()
         offer = await self._ask_at(weights, Correct(), self._has_trainer)
+        if offer and offer.has_failed:
+            raise ValueError("the model is not finite")
         return offer.handover[0] if offer and offer.handover else None
 
     def _of(self, part: int) -> SavedView:

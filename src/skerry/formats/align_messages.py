@@ -59,6 +59,9 @@ class Sight(Message, frozen=True):
     rounds: int = 0  # in its log, if it has the turn
     baton: Baton | None = None  # if it is higher than the asker's
     was_stuck: bool = False  # it has left because the turn could not go on, and not for lack of bytes
+    left_with: Handover | None = None  # if that is further on than its baton's
+    is_writing: bool = False  # it has left, and waits for a trainer to write its passes
+    lacks_trainers: bool = False  # its cell has the turn, and can only wait for them
 
 
 class AskHeld(Message, frozen=True, tag=24):
@@ -112,6 +115,7 @@ class Addend(Message, frozen=True, tag=20):
     late: Count = 0  # in a roll call after the last pass: those that wanted fewer passes for lack of time
     gone: Sites = ()  # in a brisk pass, the children that their parents have left out
     lacks: dict[Count, Count] = {}  # in its count: for each slice, how many sites lack the total
+    untended: Count = 0  # in a roll call, how many would be ready but for a trainer that is gone or failing
 
 
 class PollTotal(Message, frozen=True, tag=21):
@@ -137,6 +141,7 @@ class Total(Message, frozen=True):
     baton: Baton | None = None  # the next one, which ends the turn
     links: tuple[Link, ...] = ()
     unsettles: bool = False  # its missing sites count towards churn, unlike those that 0.7.0 or earlier logged
+    lacks_trainers: bool = False  # a roll call found none that is ready or coming
 
 
 class AlignReply(Message, frozen=True):

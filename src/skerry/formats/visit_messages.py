@@ -29,11 +29,15 @@ class Course(Message, frozen=True):
     is_ordered: bool = False  # to close
     closings: Count = 0  # cells that were asked to write the result
     trouble: str | None = None  # the last thing that cost passes
-    shaped_by: bytes = b""  # as in `Candidate`
+    shaped_by: bytes = b""  # as in `Candidate`, of the steps that 0.8.0 made. Later states list their own
     finished_by: bytes = b""
-    is_finishing: bool = False  # so the members of this visit join those
+    is_finishing: bool = False  # so the members of this visit count as finishers
     average_s: float = 0.0  # from the cutoff to the first visit
     yielded_s: float = 0.0  # of their time, that the visits give up so that the run ends by its deadline
+    earlier_progress: float = 0.0  # before the last visit that had owners
+    idle: Count = 0  # visits in a row that have made no step and no result
+    dark: Sites = ()  # cells that did not take their last visit
+    is_overdue: bool = False  # the run's deadline has passed
 
 
 class Baton(Message, frozen=True):
@@ -63,6 +67,7 @@ class Roster(Message, frozen=True, tag=50):
     slow: Sites = ()  # nobody waits for these
     lots: tuple[Lot, ...] = ()
     views: tuple[tuple[Lineage, Sites], ...] = ()  # of each part: the one to go on from, and some members that have it
+    writers: Count = 0  # in the last visit, so many of the line's first can write the result
 
 
 class RollCall(Message, frozen=True, tag=51):
@@ -82,12 +87,15 @@ class Presence(Message, frozen=True):
     lap_bytes: Count = 0  # what its last lap cost it, if it knows
     is_slow: bool = False
     best_bytes_s: Count = 0  # the rate of its quickest download lately, if it has had any
+    can_write: bool = False  # the result
+    has_refused: bool = False  # to do so, since the weights are not finite
 
 
 class Probe(Message, frozen=True, tag=52):
     """Answered with `Seen`."""
 
     number: Count  # of the highest baton that the asker knows
+    needs_quorum: bool = False  # so a peer is able only if it reaches a majority of its cell
 
 
 class Seen(Message, frozen=True):
@@ -109,13 +117,15 @@ class Wanted(IntEnum):
     VIEWS = 1  # what takes the asker's views of these parts to the peer's, as they are
     UPDATES = 2  # the same, once the peer has this visit's changes of a lot
     GRADIENTS = 3  # for a lot
-    STEPPING = 4  # once the peer's step of a lot is near: the members of the step before, and each part's steps
+    STEPPING = 4  # once the peer's step of a lot is near: each part's steps
     PASSED = 5  # nothing, once the baton has gone on
     MADE = 6  # in the last visit: the `Candidate` that the peer has made
     KEPT = 7  # nothing, once the peer has its chunks, and has passed them on
     SAFE = 8  # nothing, once the peer knows that enough members have them
     NEWS = 9  # like `VIEWS`, but only if the peer's are further on
     STEPPED = 10  # nothing, once the peer's steps of these parts are over
+    VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
+    STATE_OF_VIEW = 12  # those views, as states
 
 
 class Fetch(Message, frozen=True, tag=54):
@@ -129,6 +139,7 @@ class Fetch(Message, frozen=True, tag=54):
     hold_s: Annotated[float, Meta(ge=0)] = 0
     is_urgent: bool = False  # others wait for the asker
     awaits_step: bool = False  # for states that are still being made
+    is_last: bool = False  # for the result, so the seal pays
 
 
 class Copy(Message, frozen=True, tag=55):

@@ -35,6 +35,12 @@ class Desk(Protocol):
     def reading(self) -> bytes | None:
         """What the site says in a roll call. None unless it expects to give a gradient if it is asked now."""
 
+    def can_write(self) -> bool:
+        """Whether it expects to make a correction if it is asked now."""
+
+    def awaited(self) -> str | None:
+        """What `open` is waiting for."""
+
     async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
         """For a visit by those members, which takes this `share` of all visits. The first is given no bytes."""
 
@@ -63,4 +69,7 @@ class Desk(Protocol):
         """With a fresh optimizer, for a part whose states are all lost."""
 
     async def correction(self, states: Sequence[bytes]) -> list[bytes] | None:
-        """The chunks that take the average to these states. None if the site cannot make them now."""
+        """The chunks that take the average to these states. None if the site cannot make them now.
+
+        Raises ValueError if no site could, since the model would not be finite.
+        """

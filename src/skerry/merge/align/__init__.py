@@ -5,6 +5,7 @@
     steering      makes the next baton, which says that and what the turn starts from
     batons        keeps the highest baton that the site has heard of, and passes it on
     watch         skips a cell that is dark
+    leaving       keeps the passes of a turn that does not come to its end
     rounds        takes the rounds of a turn, at its members
     attendance    says what a member adds to a round
     slice_sum     adds up one slice of one round

@@ -1,7 +1,7 @@
 """What a member says for itself in each round of its turn, and what the root makes of all that members said."""
 
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
@@ -39,14 +39,21 @@ def verdict(turn: Turn, end: Position, whole: Addend) -> tuple[int, bool]:
     waited = CHURN_WAITS + end.roll_calls if end.is_churning else max(end.waits, end.roll_calls // RETURNS)
     share = min(share for waits, share in READY_SHARES.items() if waits <= waited)
     share = share if end.lineage else 1  # the first roll call has waited for nobody
-    must_wait = ready < share * (ready + whole.coming)
+    must_wait = ready < share * (ready + whole.coming) or (not ready and 2 * whole.untended > len(whole.idle))
     return left if ready or must_wait else 0, must_wait
+
+
+def lacks_trainers(end: Position, whole: Addend) -> bool:
+    """Whether a roll call has found none that is ready or coming, and not because members want no more passes."""
+    is_wanted = end.progress >= 1 or shortfall(whole) != 0
+    return end.is_roll_call and is_wanted and not (whole.adders or whole.coming)
 
 
 class Part:
     """A site's part in aligning, whichever turn it is."""
 
-    def __init__(self, context: Context, schedule: AlignSchedule) -> None:
+    def __init__(self, context: Context, schedule: AlignSchedule, is_overdue: Callable[[], bool]) -> None:
+        self.is_overdue = is_overdue
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
         self._least_room_bytes, self.began_at = 0, -math.inf
@@ -122,6 +129,16 @@ class Attendance:
         end = self._log.end
         return self._is_needed or end.progress >= 1 or self._context.me not in end.spent or self._can_pay(1)
 
+    @property
+    def is_untended(self) -> bool:
+        """Passes that were made wait for a trainer without end. A turn that has none waits until the deadline."""
+        end, port = self._log.end, self._port
+        if end.progress >= 1:
+            return port.owes_result
+        offer, is_overdue = port.current(), self._part.is_overdue()
+        is_awaited = offer.has_failed and not is_overdue if offer else bool(end.passes) or not is_overdue
+        return port.has_work and is_awaited and self._left() > 0
+
     async def until_awake(self) -> None:
         await until(lambda: self.is_awake, self._changed)
 
@@ -177,12 +194,15 @@ class Attendance:
             return (is_waiting or self._misses_many()) and self._left() > 0
 
         timeout_s = min(self._roll_call_s(), self._wait_for_many_s() or math.inf)
-        await until(lambda: not is_coming(), port.changed, part.changed, timeout_s=timeout_s)
+        is_dry = end.lacks_trainers and end.waits  # so the roll calls would follow each other without a pause
+        signals = port.changed, part.changed
+        await until(lambda: not (is_coming() or (is_dry and self.is_untended)), *signals, timeout_s=timeout_s)
         offer, result = port.current(), port.result()
         if end.progress < 1:
             is_ready = bool(offer and offer.addends) and not self._misses_many()
             is_awaited = self._context.me not in end.slow or not self.is_fetching  # a slow link would take too long
-            return replace(self._own(name, is_ready=is_ready), coming=int(is_coming() and is_awaited))
+            own = self._own(name, is_ready=is_ready)
+            return replace(own, coming=int(is_coming() and is_awaited), untended=int(self.is_untended))
         affordable, owed = self._affordable(), self._owed_passes - end.tries
         is_short = affordable < owed - 1
         is_last = self._turn.is_closing or part.is_closing  # so the seal pays for spreading it
@@ -193,6 +213,7 @@ class Attendance:
             short=int(is_short),
             left=round(max(0, owed - affordable)) * is_short,  # once the passes are over, how many it lacks
             coming=int(is_coming()),
+            untended=int(self.is_untended),
             late=int(self._timely() < self._turn.passes),
             results=(replace(result, votes=votes),) if result else (),
             affords=int(affordable) if part.has_average else None,

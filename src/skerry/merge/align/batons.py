@@ -37,6 +37,8 @@ class Batons:
         self._trades: dict[int, asyncio.Task[object]] = {}
         self.left: set[int] = set()  # peers that take no more part
         self.were_any_stuck = False  # of those
+        self.writing: set[int] = set()  # those that have passes, and wait for a trainer
+        self.left_with = Handover()  # the furthest that any has taken along
         self.changed = Signal()
 
     async def open(self) -> None:
@@ -80,6 +82,10 @@ class Batons:
         if sight:
             (self.left.add if sight.has_left else self.left.discard)(peer)
             self.were_any_stuck |= sight.was_stuck
+            (self.writing.add if sight.is_writing else self.writing.discard)(peer)
+        if sight and sight.left_with and sight.left_with.course.passes > self.left_with.course.passes:
+            self.left_with = sight.left_with
+            self.changed.fire()
         if sight and sight.baton:
             self._adopt(sight.baton)
         is_behind = sight and sight.rank < request.rank and not lacks_ours

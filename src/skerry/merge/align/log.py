@@ -66,6 +66,8 @@ class Position:
     roll_calls: int = 0  # in a row
     leavers: frozenset[int] = frozenset()  # the last that were found missing
     unrest: float = 0.0  # the rounds that have lately found others missing
+    lacks_trainers: bool = False  # at the last roll call
+    ran_dry: bool = False  # which ended the passes
 
     @property
     def is_restless(self) -> bool:
@@ -199,6 +201,8 @@ def _after_roll_call(end: Position, total: Total) -> Position:
     is_over = end.progress >= 1 or not total.left
     waits = end.waits + 1 if total.must_wait and not total.back else 0
     end = replace(end, is_roll_call=is_over or total.must_wait, waits=waits, ready=len(end.adders), baton=total.baton)
+    end = replace(end, lacks_trainers=total.lacks_trainers)
+    end = replace(end, ran_dry=total.lacks_trainers) if is_over and end.progress < 1 else end
     return replace(end, progress=1.0) if is_over else end
 
 
@@ -230,8 +234,9 @@ def _changed(sites: frozenset[int], out: list[Sites], into: Sequence[Collection[
 
 def _encode(totals: list[Total]) -> bytes:
     """Without unused later fields, so that a copy of a round that an earlier release logged has the same lineage."""
+    unused = (0 if each.lacks_trainers else 1 if each.unsettles else 2 if each.links else 3 for each in totals)
     return msgspec.msgpack.encode(
-        [msgspec.structs.astuple(each)[: None if each.unsettles else -1 if each.links else -2] for each in totals]
+        [msgspec.structs.astuple(each)[: -count or None] for each, count in zip(totals, unused, strict=True)]
     )
 
 

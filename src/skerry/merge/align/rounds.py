@@ -16,7 +16,7 @@ from skerry.formats.align import Turn
 from skerry.formats.align_messages import Addend, AlignReply, Baton, PollTotal, Result, SliceName, Total
 from skerry.formats.messages import Hello
 from skerry.formats.plan import AlignSchedule
-from skerry.merge.align.attendance import Attendance, Part, verdict
+from skerry.merge.align.attendance import Attendance, Part, lacks_trainers, verdict
 from skerry.merge.align.brisk_pass import BriskPass, lacks_in
 from skerry.merge.align.catch_up import CatchUp
 from skerry.merge.align.log import Log, Position
@@ -297,6 +297,7 @@ class Rounds:
             late=sum(each.late for each in addends),
             gone=sum((each.gone for each in addends), ()),
             lacks=lacks_in(addends),
+            untended=sum(each.untended for each in addends),
         )
 
     async def _add_payloads(self, payloads: list[bytes], is_total: bool) -> bytes:
@@ -327,6 +328,7 @@ class Rounds:
             baton=self._setting.next_baton(end, whole) if end.progress >= 1 and not must_wait else None,
             links=tuple(filter(heard.issuperset, whole.links)),
             unsettles=bool(missing),
+            lacks_trainers=lacks_trainers(end, whole),
         )
 
     async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:

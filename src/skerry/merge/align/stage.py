@@ -28,6 +28,7 @@ from skerry.formats.align_messages import (
     Handover,
     Look,
     Rank,
+    Result,
     Sight,
     SliceName,
 )
@@ -35,9 +36,10 @@ from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
 from skerry.merge.align import steering
 from skerry.merge.align.attendance import Attendance, Part
-from skerry.merge.align.batons import Batons
+from skerry.merge.align.batons import Batons, rank_of
 from skerry.merge.align.comparing import Comparing
 from skerry.merge.align.course import passes_left
+from skerry.merge.align.leaving import furthest_handover
 from skerry.merge.align.log import LOGS_PREFIX, Log, Position
 from skerry.merge.align.pacing import Pacing
 from skerry.merge.align.rounds import Rounds, Setting
@@ -51,7 +53,6 @@ from skerry.waiting import Background, Signal, now, race, until
 
 LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
 TURNS_REMEMBERED = 5
-UNHEEDED_TURNS, CLOSING_VISITS = 3, 20
 SLOW_HANDOVERS = 2.5  # a site that takes as long as this many has a slow link
 
 
@@ -74,13 +75,12 @@ class Align:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
         self._plan, self._cells = schedule.sums, len(context.topology.cells)
         self._cell = context.topology.cell_of(context.me)
-        self._part = Part(context, schedule)
+        self._part = Part(context, schedule, clock.is_overdue)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
         self._comparing = Comparing(context, self.trainer)
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
         self._setting = Setting(context, schedule, member, offload, self._part, self.batons.left, self._next_baton)
-        awake_s = self.trainer.awake_s
-        self._watch = Watch(context, self.batons, self._part, awake_s, lambda: self._blockers() is not None)
+        self._watch = Watch(context, self.batons, self._part, self.trainer, lambda: self._blockers() is not None)
         self.visits: Visits | None = None
         if schedule.visits:
             around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look, clock)
@@ -89,6 +89,9 @@ class Align:
         self._followed: Baton | None = None
         self._slowness: float | None = None  # of its last passes, against the plan
         self._turns_s: deque[float] = deque(maxlen=TURNS_REMEMBERED)
+        self._unfinished = self.batons.current  # the last that had a turn
+        self._has_ended = False  # by a baton that is on disk
+        self._left_with: Handover | None = None
         self._outcome: Outcome | None = None
         self._tasks = Background(context.tasks)
         self._has_joined = False
@@ -107,11 +110,11 @@ class Align:
         self._part.begin(excluded)
         self._join()
         try:
-            await race(until(lambda: self._outcome, self._changed), self._leave_early())
+            await until(lambda: self._has_ended or self._part.is_leaving, self._changed, self._part.changed)
+            baton = self.batons.current if self._has_ended else await self._leave()
         finally:
             self.stop()
-        assert self._outcome
-        passes = self.batons.current.handover.course.passes
+        self._outcome, passes = steering.outcome_of(self._plan, self._cells, baton), baton.handover.course.passes
         self._context.emit("aligned", passes=passes, cut_short=self._outcome.cut_short)
         return self._outcome
 
@@ -156,6 +159,9 @@ class Align:
         if self.visits and self._is_visiting():
             return self.visits.waiting()
         context, own, turn = self._context, self._own_rounds(), self.batons.current.turn
+        if not (self._has_ended or self._outcome) and (self._tasks.stopped or not turn):
+            writing = [context.me] if self.trainer.owes_result else sorted(self.batons.writing)
+            return [Waiting("trainers that can write the result of the passes", context.names(writing))]
         waiting = list(filter(None, [self._watch.waiting])) if turn else []
         if not (own and turn):
             return waiting
@@ -169,6 +175,9 @@ class Align:
             what = f"pass {end.tries + 1} of {what}" if not end.is_roll_call else f"the roll call of {what}"
             what = what if awaited else f"a majority of members, for {what}"
             waiting.append(Waiting(what, context.names(awaited or own.unheard())))
+        elif end.waits and end.lacks_trainers:
+            what = f"trainers that can {'write the result of' if end.progress >= 1 else 'go on with'} the passes"
+            waiting.append(Waiting(what, context.names(sorted(own.log.lit))))
         elif end.waits > 1:
             unready = context.names(sorted(own.log.lit - end.adders))
             waiting.append(Waiting(f"more members to be there and ready, for {what}", unready))
@@ -197,24 +206,30 @@ class Align:
             return Purpose.PASSES if isinstance(answer, Fitted) and answer.fit else Purpose.UPKEEP
         return self._part.purpose_of(answer.total.payload if answer.total else b"")
 
-    async def _leave_early(self) -> None:
-        """With the last hand-over, if it or too many others can pay for no more, or an order has gone unheeded."""
-        context, part = self._context, self._part
-        await until(lambda: part.is_leaving or part.is_closing, part.changed)
-        had_quorum = False
-        while not await until(lambda: part.is_leaving, part.changed, timeout_s=UNHEEDED_TURNS * self._usual_turn_s()):
-            if had_quorum and context.reaches_quorum():
-                break
-            had_quorum = context.reaches_quorum()
-        trouble = SHORT_OF_BYTES if part.is_leaving else ORDERED
-        trouble = (
-            steering.STUCK if (self._watch.is_stuck or self.batons.were_any_stuck) and part.is_leaving else trouble
-        )
-        baton, own, result = self.batons.current, self._own_rounds(), self.trainer.result()
-        if own and own.turn.is_closing and result:  # its passes need not be lost
-            alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (context.me,), results=(result,))
-            baton = replace(baton, handover=steering.after_turn(self._plan, self._cells, baton, own.log.end, alone)[0])
-        self._outcome = steering.outcome_of(self._plan, self._cells, replace(baton, trouble=trouble))
+    async def _leave(self) -> Baton:
+        """If the site or too many others can pay for no more, or its turn is stuck."""
+        trouble = steering.STUCK if self._is_stuck() else SHORT_OF_BYTES
+        self._tasks.stop()
+        furthest, baton = await self._furthest(), self.batons.current
+        self._left_with = furthest if furthest.course.passes > baton.handover.course.passes else None
+        return replace(baton, handover=self._left_with or baton.handover, trouble=trouble)
+
+    def _is_stuck(self) -> bool:
+        return self._watch.is_stuck or self.batons.were_any_stuck
+
+    async def _furthest(self) -> Handover:
+        """With the passes of the site's last turn, unless the present baton has gone beyond that turn's start."""
+        baton, own, current = self._unfinished, self.rounds, self.batons.current.handover
+
+        def after(result: Result) -> Handover:
+            if not (own and own.tag == rank_of(baton).tag):
+                return baton.handover
+            alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (self._context.me,), results=(result,))
+            return steering.after_turn(self._plan, self._cells, baton, own.log.end, alone)[0]
+
+        if current.course.passes > baton.handover.course.passes:
+            return current
+        return await furthest_handover(self._context, self.batons, self.trainer, baton.handover, after)
 
     def _offered(self) -> Handover:
         """The furthest hand-over that the site can send."""
@@ -235,13 +250,13 @@ class Align:
         self.batons.look_at_fellows(1)  # in case the site has been away
         if self.visits and self._is_visiting():
             await race(self.batons.until_replaced(self.batons.current), self._visit(self.visits))
-            self.visits.clear_away()
+            self.visits.stop()
         while True:
             baton, tag, began = self.batons.current, self.batons.rank.tag, now()
             earlier, own = self.rounds, None
             if baton.turn and self._cell in steering.open_to(baton):
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
-            self._followed = baton
+            self._followed, self._unfinished = baton, baton if baton.turn else self._unfinished
             self._changed.fire()
             chores = [self._keep_watch(baton, own)] if baton.turn else []
             chores += [self._take_turn(own), own.log.keep_saving()] if own else []
@@ -297,11 +312,15 @@ class Align:
         is_maker = bool(earlier and model and earlier.log.end.progress >= 1 and model.turn == earlier.turn.number)
         if is_maker:
             await port.hand_over()
+        if baton.turn is None and (furthest := await self._furthest()).course.passes > handover.course.passes:
+            return self.batons.announce(replace(baton, handover=furthest))  # whoever ended aligning lacked these passes
         result = port.result()
         port.give(None)
         await self.batons.save()
+        if self.visits:
+            self.visits.clear_away()
         if baton.turn is None:
-            self._outcome = steering.outcome_of(self._plan, self._cells, baton)
+            self._has_ended = True
             self._changed.fire()
         elif own or (is_maker and result):
             await until(lambda: self._part.has_average, self._part.changed)
@@ -337,8 +356,6 @@ class Align:
             baton, own if own and self._cell in own.turn.cells else None, self._usual_turn_s()
         )
         if finding.is_hopeless:
-            if own and own.turn.is_closing:
-                await self.trainer.hand_over()
             self._part.leave()
             await asyncio.Future()
         trouble = "a hand-over was lost" if finding.handover != baton.handover else "a cell was dark"
@@ -361,8 +378,11 @@ class Align:
     def _sight(self, rank: Rank) -> Sight:
         own, has_left = self._own_rounds(), self._tasks.stopped
         is_stalled, rounds = (own.is_stalled(), len(own.log)) if own else (False, 0)
-        was_stuck = bool(self._outcome and self._outcome.cut_short == steering.STUCK)
-        return Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds, None, was_stuck)
+        was_stuck = self._part.is_leaving and self._is_stuck()
+        sight = Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds, None, was_stuck)
+        is_dry = bool(own and own.log.end.waits and own.log.end.lacks_trainers and own.attendance.is_untended)
+        is_writing = (has_left or rank.is_over) and self.trainer.owes_result
+        return replace(sight, left_with=self._left_with, is_writing=is_writing, lacks_trainers=is_dry)
 
     def _own_rounds(self) -> Rounds | None:
         return self.rounds if self.rounds and self.rounds.tag == self.batons.rank.tag else None
@@ -378,8 +398,6 @@ class Align:
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule
-        if schedule.visits and self._is_visiting():  # the last one fetches every state, and spreads a correction
-            return CLOSING_VISITS * schedule.visits.visit_s
         if not self._plan.laps:
             return self._plan.closing_passes * schedule.closing_pass_s
         return self._plan.turn_passes * schedule.pass_s + schedule.handover_s

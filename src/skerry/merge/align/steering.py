@@ -45,12 +45,12 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     if whole.affords is not None and not turn.is_closing:
         course = replace(course, affords=course.affords | dict.fromkeys(turn.cells, whole.affords))
     is_futile = bool(result and result.stopped_gaining)  # so its last try was empty, and no more were wanted
-    ended_early = end.tries < turn.passes and (result or end.spent)
+    ended_early = end.tries < turn.passes and ((result and not end.ran_dry) or end.spent)
     if is_late and not end.spent:
         trouble = CHURN
     elif (ended_early or lacking) and not is_futile:  # a little is to be expected of cells that make up for a dark one
         trouble = trouble if baton.dark and not end.spent else SHORT_OF_BYTES
-    elif not result or end.passes < WHOLE_SHARE * (end.tries - is_futile):
+    elif not result or (end.ran_dry and not is_futile) or end.passes < WHOLE_SHARE * (end.tries - is_futile):
         trouble = f"no trainer took part in {'much of ' if result else ''}turn {turn.number + 1}"
     if not result:
         return replace(before, course=replace(course, adjusts=before.course.adjusts)), trouble

@@ -26,6 +26,7 @@ from skerry.whole.steering import Reading, Steering
 
 LOOK_EVERY_S = 0.25  # at whether the trainer is still there
 TICK_S = 10.0
+AGAIN_SHARE, LONGEST_AGAIN_S = 1 / 8, 60.0  # the pause after a failed gradient, by how long they have been failing
 NEAR_PASSES = 3
 MOST_BEGINNINGS = 4  # of one turn: after more, a trainer is waited for only while it gets further than ever
 ATTACHED_PATIENCE = 4  # a trainer that shows signs of life is given this many times as long as one that is not there
@@ -45,6 +46,7 @@ class Offer(Struct, tag=True):
     kinds: Kinds | None = None
     reading: Reading | None = None  # None from a trainer that gives no gradients
     fit: Fit | None = None  # with the addends of a sketched pass: the last that it has measured
+    has_failed: bool = False  # no batch gave a gradient; or in `Correct`, the model was not finite
 
 
 class Begin(Struct, tag=True):
@@ -64,6 +66,12 @@ class Totals(Struct, tag=True):
     missed: list[int]  # the slices that lack this site's addend
     wanted: bool
     finding: Finding | None = None  # why the site is to have no share in the next pass
+
+
+class Again(Struct, tag=True):
+    """Try other batches for the same pass."""
+
+    wanted: bool = True
 
 
 class End(Struct, tag=True):
@@ -102,7 +110,7 @@ class Correct(Struct, tag=True):
 
 
 Errand = Read | Load | Pass | Correct
-Order = Begin | Totals | End | Rest | Score | Errand
+Order = Begin | Totals | Again | End | Rest | Score | Errand
 
 
 @dataclass
@@ -118,6 +126,7 @@ class Work:
     is_over: bool = False  # wherever its log ends
     beginnings: int = 0
     furthest: int = 0  # the most passes that a trainer has applied
+    failing_since: float | None = None
     misses: int = 0
     excused_until: int = 0  # no earlier pass waits for it
     result: tuple[bytes, Result] | None = None  # with the lineage that it was made from
@@ -155,6 +164,20 @@ class TrainerPort:
     def report(self) -> TurnReport | None:
         """Of the turn under way."""
         return self._offer.report if self._work and self._offer.tag == self._work.tag else None
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether a trainer waits for its next order."""
+        return self._exchanges > 0
+
+    @property
+    def has_work(self) -> bool:
+        return self._work is not None
+
+    @property
+    def owes_result(self) -> bool:
+        """Whether the site has passes that only a trainer is needed to write."""
+        return bool(self._work and self._work.log.end.passes and not self.result())
 
     def expect(self, within_s: float) -> None:
         """The site has had a trainer. After a restart, a program with its own loop is unseen until it joins."""
@@ -208,6 +231,11 @@ class TrainerPort:
             self._note(offer.fit)
         self._offer = offer
         self.changed.fire()
+        again_at = None
+        if work:
+            work.failing_since = (work.failing_since or now()) if offer.has_failed else None
+        if work and work.failing_since:
+            again_at = now() + min(LOOK_EVERY_S + AGAIN_SHARE * (now() - work.failing_since), LONGEST_AGAIN_S)
         while True:
             work = self._work
             if order := await self._order(offer):
@@ -215,7 +243,10 @@ class TrainerPort:
                     await self.mend_average()
                 return order
             if work is self._work and not self._question:
-                await change(self.changed, *[work.log.changed] if work else [])
+                deadline = again_at if work and work.log.end.is_roll_call and work.wants(offer.passes) else None
+                if deadline is not None and now() >= deadline:
+                    return Again()
+                await change(self.changed, *[work.log.changed] if work else [], deadline=deadline)
 
     def _note(self, fit: Fit | None) -> None:
         if (fit and fit.visit) != (self.fit and self.fit.visit):

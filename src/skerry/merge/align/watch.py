@@ -4,7 +4,8 @@ The cell whose turn comes next looks at the working cell a few times a turn. The
 the further ones later. A site acts on what it has found twice in a row, and only while a majority of its own cell and
 a majority of the cells can work. So the smaller side of a split, or a fleet without power, just waits.
 
-Any site may act, and many do at once. They mostly make the same baton. If not, the highest wins.
+A cell without trainers is skipped like a dark one, but only by a site that has a trainer. Any site may act, and many do
+at once. They mostly make the same baton. If not, the highest wins.
 
 Whatever else stops a turn, members that reach each other and see no log grow for a long time leave for the seal. News
 of a peer that is back, or catching up, earns more time. Under churn there is always such news, so that has a limit too.
@@ -23,7 +24,8 @@ from skerry.formats.status import Waiting
 from skerry.merge.align.attendance import REBOOT_S, Part
 from skerry.merge.align.batons import Batons
 from skerry.merge.align.rounds import Rounds
-from skerry.waiting import AwakeClock, Backoff, now, until
+from skerry.merge.align.trainer_port import TrainerPort
+from skerry.waiting import Backoff, now, until
 
 WITNESSES = 6  # members, spread over its regions, that must all fail before a cell counts as dark
 LOOKS_A_TURN = 4
@@ -41,11 +43,11 @@ class Finding:
 
 class Watch:
     def __init__(
-        self, context: Context, batons: Batons, part: Part, awake_s: AwakeClock, is_lost: Callable[[], bool]
+        self, context: Context, batons: Batons, part: Part, port: TrainerPort, is_lost: Callable[[], bool]
     ) -> None:
         """`is_lost` says that the site cannot get the hand-over from anybody."""
         self._context, self._batons, self._part, self._is_lost = context, batons, part, is_lost
-        self._awake_s = awake_s
+        self._port, self._awake_s = port, port.awake_s
         self._cell, self._cells = context.topology.cell_of(context.me), len(context.topology.cells)
         assert context.plan.align
         # Among many cells a skipped one is hardly missed, and makes up for it later. Among three it is worth a wait.
@@ -103,7 +105,7 @@ class Watch:
             is_well = not rounds.is_stalled() and not is_lost
         else:
             sight = await self._sight(self._cell if rounds else cells[0])
-            is_well = bool(sight and not sight.is_stalled)
+            is_well = bool(sight and not sight.is_stalled and (rounds or not self._may_relieve(baton, sight)))
         if is_well:
             self.waiting, self.is_stuck = None, False
             return None
@@ -119,6 +121,7 @@ class Watch:
             return Finding((self._cell,), baton.handover, is_hopeless=True)
         others = [cell for cell in range(self._cells) if cell != self._cell]
         sights = dict(zip(others, await asyncio.gather(*map(self._sight, others)), strict=True))
+        is_dry = not rounds and any(self._may_relieve(baton, sights.get(cell)) for cell in cells)
         dark = tuple(cell for cell in others if not sights[cell])
         silent = self._unable(*dark)
         if self._cells - len(dark) < majority(self._cells):
@@ -127,6 +130,8 @@ class Watch:
             is_hopeless = self._cells - silent_cells >= majority(self._cells)
             return Finding(dark, baton.handover, is_hopeless) if is_hopeless else None
         self.waiting = Waiting(f"turn {baton.turn.number + 1}", silent or self._unable(*cells))
+        if is_dry:
+            return Finding(tuple(sorted({*dark, *cells})), baton.handover)
         if is_lost and rounds and not rounds.log.end.passes:
             handover = await self._furthest_held(fellows, dark)
             if handover.course.passes < baton.handover.course.passes:
@@ -145,6 +150,11 @@ class Watch:
         self._looked_at, stood_s = awake_s, max(awake_s - since, self._stood[1] / MOST_STANDSTILLS)
         self.is_stuck = stood_s > stuck_s / 2
         return Finding((), baton.handover, is_hopeless=True) if stood_s > stuck_s else None
+
+    def _may_relieve(self, baton: Baton, sight: Sight | None) -> bool:
+        """After an order no turn would follow, so the first one's passes are all that the fleet can have."""
+        has_trainer, is_last = self._port.is_at_rest, self._part.is_closing and not baton.handover.model
+        return bool(sight and sight.lacks_trainers) and has_trainer and not is_last
 
     async def _sight(self, cell: int) -> Sight | None:
         """From a member that finds its cell able to work. The site's counterpart is asked first, and then strangers."""

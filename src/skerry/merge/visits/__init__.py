@@ -8,6 +8,7 @@
     visit    what a member does with a roster
     closing  turns the last states into a correction that a cell holds
     states   keeps the states that the site has made, and fetches others'
+    views    knows what the site's views are made of, and finds the newest if states are lost
     calls    asks peers for what may not be there yet
     gauge    times their answers, to tell a slow link
     desk     is what all of that needs of the learning

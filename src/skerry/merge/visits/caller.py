@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
+from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
@@ -67,6 +68,7 @@ def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
     assert plan.align
     since_s = clock.elapsed_s() - clock.cutoff_s
     ending_s = plan.align.expected_s - plan.align.passes(len(plan.cells)) * setting.plan.visit_s
+    course = replace(course, is_overdue=clock.is_overdue())
     return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, ending_s)
 
 
@@ -104,9 +106,8 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
     if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
         course, lots = rules.skipped(course, cell, course.trouble), []
-    if rules.is_over(plan, course):  # the first in line must send the result twice, which a poor site cannot
-        line = tuple(sorted(line, key=lambda site: (site not in carriers, -present[site].spare_bytes)))
-        return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
+    if rules.is_over(plan, course):
+        return _last_roster(replace(baton, course=course), context.me, line, present, slow)
     if not lots:
         return Roster(replace(baton, course=course), context.me, line)
     after = rules.begun(plan, course, cell)
@@ -117,6 +118,21 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
     return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)
+
+
+def _last_roster(baton: Baton, caller: int, line: Sites, present: Mapping[int, Presence], slow: list[int]) -> Roster:
+    """Visits that are over only for lack of trainers go on once those are back, so until then the cell does nothing."""
+    course, members = baton.course, present.values()
+    writers, is_settled = sum(each.can_write for each in members), course.is_ordered or course.is_overdue
+    has_trainers = any(each.reading is not None for each in members) or writers >= majority(len(present))
+    if not (course.closings or has_trainers or (is_settled and (writers or not course.passes)) or course.progress >= 1):
+        return Roster(baton, caller, line)
+    if sum(each.has_refused for each in members) >= majority(len(present)):
+        course = replace(course, passes=0, trouble=rules.NO_RESULT)
+    closings = course.closings + bool(writers or course.closings <= len(course.affords))
+    # The first in line must send the result twice, which a poor site cannot.
+    order = sorted(line, key=lambda site: (not present[site].can_write, site in slow, -present[site].spare_bytes))
+    return Roster(replace(baton, course=replace(course, closings=closings)), caller, tuple(order), writers=writers)
 
 
 def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:

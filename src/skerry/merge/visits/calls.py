@@ -7,10 +7,11 @@ if it does not answer as promptly as others do. A wrong guess costs some bytes, 
 
 import asyncio
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 from typing import Any
 
 from msgspec.structs import replace
@@ -46,6 +47,7 @@ class Calls:
         self._greeted = Signal()
         self._visit_s, self._leisure = 0.0, 1.0
         self.gauge = Gauge()
+        self._asking = Counter[int]()
         self._gone_at: dict[int, float] = {}
         self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
 
@@ -60,11 +62,14 @@ class Calls:
         return Purpose.PASSES if self._context.account.ledger.align_room > CALL_BYTES else Purpose.UPKEEP
 
     @property
+    def dialling_s(self) -> float:
+        return (HANDSHAKE_ROUND_TRIPS + 1.5) * self._link.round_trip_s
+
+    @property
     def prompt_s(self) -> float:
         """Enough for a peer that is there to be dialled, and to answer."""
         usual_s = sorted(self._greetings_s)[-GREETINGS_REMEMBERED // 4]
-        dialling_s = (HANDSHAKE_ROUND_TRIPS + 1.5) * self._link.round_trip_s
-        return max(dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
+        return max(self.dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
 
     @property
     def grace_s(self) -> float:
@@ -80,10 +85,28 @@ class Calls:
         async def ask() -> None:
             found.append(await self._ask(peer, request, int(size_bytes)))
 
-        with suppress(TimeoutError):
-            async with asyncio.timeout(STUCK_VISITS * self._visit_s + LEAST_STUCK_S if size_bytes else None):
-                await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
+        self._asking[peer] += 1
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STUCK_VISITS * self._visit_s + LEAST_STUCK_S if size_bytes else None):
+                    await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
+        finally:
+            self._asking[peer] -= 1
         return found[0] if found else None
+
+    def awaited(self) -> list[int]:
+        return sorted(+self._asking)
+
+    def is_there(self, peer: int) -> bool:
+        """By the site's last call to it."""
+        return self._gone_at.get(peer, -math.inf) <= self._peers.heard_at(peer, -math.inf)
+
+    async def reaches_quorum(self) -> bool:
+        """Members that were down are given a moment to show that they are back."""
+        context = self._context
+        for site in () if context.reaches_quorum() else filterfalse(self._peers.is_up, context.members):
+            self._greet(site)
+        return await until(context.reaches_quorum, self._peers.changed, timeout_s=self.dialling_s)
 
     async def fetch_patiently(self, peer: int, request: Fetch, away_s: float) -> Payloads | None:
         """From a peer whose work is costly to redo, so it may be away for that long."""

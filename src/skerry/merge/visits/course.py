@@ -4,19 +4,19 @@ Each visit takes an even share of the progress that is left, among the visits th
 follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from statistics import fmean, median
 
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES, bitmap, marked
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES
 from skerry.formats.visit_messages import Course
 from skerry.formats.visits import VisitPlan
 
 LATE = "passes took longer than planned, so fewer were made, to end in time"
 DARK, NO_TRAINERS = "a cell was dark", "no trainer took part in a cell's passes"
 LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were lost"
-NO_RESULT = "no site could write the result of the passes"
+NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
 WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
@@ -33,6 +33,7 @@ def first(plan: VisitPlan, cells: int) -> Course:
 
 def counted(course: Course, cell: int, spares: Collection[float], costs: Collection[float]) -> Course:
     """With a roll call: the bytes that the cell's working members have left, and what their last lap has cost them."""
+    course = replace(course, dark=tuple(each for each in course.dark if each != cell))
     if not spares:
         return skipped(course, cell, NO_TRAINERS)
     if costs:
@@ -44,6 +45,20 @@ def counted(course: Course, cell: int, spares: Collection[float], costs: Collect
 
 def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
     return replace(_affording(course, cell, 0.0), trouble=trouble)
+
+
+def darkened(course: Course, cell: int, took_s: float) -> Course:
+    """The cell has not taken its visit. Finding that out again costs time in every lap, so that counts."""
+    course = delayed(course, took_s) if cell in course.dark else replace(course, dark=(*course.dark, cell))
+    return skipped(course, cell)
+
+
+def idled(course: Course) -> Course:
+    return replace(course, idle=course.idle + 1)
+
+
+def idle_laps(course: Course) -> int:
+    return course.idle // len(course.affords)
 
 
 def ordered(course: Course) -> Course:
@@ -77,25 +92,18 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
         trouble = course.trouble
     progress = 1 - (1 - course.progress) * (left - 1) / left
     course = _affording(course, cell, course.affords[cell] - 1)
-    is_finishing = progress > FINISHING or left <= len(course.affords) + 1 or min(course.affords) < 2 <= progress * 4
-    return replace(course, progress=progress, trouble=trouble, is_finishing=is_finishing)
+    course = replace(course, is_finishing=progress > FINISHING or left <= len(course.affords) + 1)
+    return replace(course, progress=progress, earlier_progress=course.progress, trouble=trouble)
 
 
-def shaped(course: Course, senders: Iterable[int]) -> Course:
-    senders = list(senders)
-    finishers = senders if course.is_finishing else []
+def ended(course: Course, took_s: float, steps: float | None = None, *, has_stepped: bool = True) -> Course:
+    """The mean weight has now had `steps`: by default, one more. Until the deadline, a visit without any is made up."""
+    took_s = min(took_s, LONGEST * course.visit_s)
+    if not (has_stepped or course.is_overdue):
+        return replace(idled(course), progress=course.earlier_progress)
     return replace(
         course,
-        shaped_by=bitmap([*marked(course.shaped_by), *senders]),
-        finished_by=bitmap([*marked(course.finished_by), *finishers]),
-    )
-
-
-def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | None = None) -> Course:
-    """`senders` had a gradient in some step. The mean weight has now had `steps`: by default, one more."""
-    took_s = min(took_s, LONGEST * course.visit_s)
-    return replace(
-        shaped(course, senders),
+        idle=0,
         tries=course.tries + 1,
         passes=course.passes + 1 if steps is None else max(round(steps), int(steps > 0)),
         visit_s=_towards(course, course.visit_s, took_s),
@@ -112,6 +120,8 @@ def delayed(course: Course, took_s: float) -> Course:
 
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
     planned = plan.laps * len(course.affords)
+    if course.trouble == NO_RESULT:
+        return NO_RESULT
     if course.is_ordered or course.passes >= WHOLE_SHARE * planned:
         return ORDERED if course.is_ordered else None
     return LOST_STEPS if course.tries - course.passes > planned - course.tries else course.trouble or SHORT_OF_BYTES

@@ -1,18 +1,19 @@
 """Passing the baton to the next cell that can work, and finding one that was dropped.
 
 A cell takes each number once, so of two batons the one that is behind ends at the next cell. A cell is skipped only
-while most cells can work, so the smaller side of a split waits.
+while most cells can work, so the smaller side of a split waits. A cell that was dark is given only a moment to answer.
+After each lap in which no cell has got anywhere, the baton rests for longer.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 
 import msgspec
 from msgspec.structs import replace
 
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.status import Waiting
-from skerry.formats.visit_messages import Baton, Offer, Probe, Seen
+from skerry.formats.visit_messages import Baton, Course, Offer, Probe, Seen
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.visit import Setting
@@ -22,6 +23,7 @@ SERIES = "visit-baton"
 WAVES = 1, 2, 5  # members of a cell that are asked together, until one can call it
 CALLERS = 3  # that must all fail before a cell counts as dark
 OVERDUE_LAPS, STILL_VISITS = 1.25, 3
+REST_GROWTH, MOST_RESTS = 1.5, 40
 
 
 class Ring:
@@ -34,6 +36,7 @@ class Ring:
         self.baton = Baton(0, rules.first(setting.plan, len(self._cells)))  # the highest with which a visit has begun
         self.waiting: Waiting | None = None
         self.changed = Signal()
+        self._glances: dict[int, asyncio.Task[tuple[int, Seen] | None]] = {}  # at dark cells
 
     def cell_of(self, number: int) -> int:
         return (number - 1) % len(self._cells)
@@ -56,10 +59,40 @@ class Ring:
         """Returns once a later visit has begun."""
         waits = self._context.backoff(1)
         try:
+            if baton.course.dark and await self._offer_round(baton, baton.course.dark):
+                return
             while not await self._offer_round(baton):
                 await self._sleep(waits)
         finally:
             self.waiting = None
+
+    async def rest(self, course: Course, has_news: Callable[[], bool]) -> None:
+        """Before the baton goes on with this course. It ends early at a later visit, or once `has_news`."""
+        laps, number, patience_s = rules.idle_laps(course), self.baton.number, self._context.patience_s
+        if laps and not course.idle % len(self._cells):
+            until_s = (began := now()) + patience_s * REST_GROWTH ** min(laps - 1, MOST_RESTS)
+            while now() < until_s and self.baton.number == number and not has_news():
+                await change(self.changed, deadline=min(until_s, now() + max(patience_s, (now() - began) / 64)))
+
+    async def wake(self) -> None:
+        """Send a resting baton on its next lap, unless another site does so first."""
+        context, baton = self._context, self.baton
+        turn_s = context.topology.seat_of(context.me) * context.patience_s
+        if not await until(lambda: self.baton is not baton, self.changed, timeout_s=turn_s):
+            await self._reaches_majority()
+            if rules.idle_laps(self.baton.course) and not (self.baton.course.idle + 1) % len(self._cells):
+                await self.pass_on(replace(self.baton, course=rules.idled(self.baton.course)))
+
+    async def may_end(self, baton: Baton) -> bool:
+        """Waits for a majority of the cells. False if they have made more passes, as beyond a split."""
+        context, waits = self._context, self._context.backoff(1)
+        try:
+            while not await self._reaches_majority():
+                self.waiting = Waiting("a majority of the cells", context.names_down(range(len(context.plan.sites))))
+                await self._sleep(waits)
+        finally:
+            self.waiting = None
+        return self.baton.course.passes <= baton.course.passes or baton.course.trouble == rules.NO_RESULT
 
     async def watch(self, is_working: Callable[[], bool]) -> None:
         """Runs until cancelled. The cell after a dropped baton is the first to be overdue, and its seats take turns."""
@@ -93,13 +126,24 @@ class Ring:
         if await until(lambda: (self.baton.number, peers.recovered_at) != before, *signals, timeout_s=timeout_s):
             waits.reset()
 
-    async def _offer_round(self, baton: Baton) -> bool:
+    async def _reaches_majority(self) -> bool:
+        finding = [self._tasks.spawn(self._find(cell, needs_quorum=True)) for cell in range(len(self._cells))]
+        while sum(task.done() and bool(task.result()) for task in finding) < majority(len(finding)):
+            if not (pending := [task for task in finding if not task.done()]):
+                return False
+            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        return True
+
+    async def _offer_round(self, baton: Baton, doubted: Container[int] = ()) -> bool:
         context, cells, course, dark = self._context, len(self._cells), baton.course, set[int]()
         for number in range(baton.number + 1, baton.number + cells + 1):
-            cell = self.cell_of(number)
-            is_taken = cell not in dark and await self._offer(replace(baton, number=number, course=course), baton)
+            cell, began = self.cell_of(number), now()
+            is_open = cell not in dark and (cell not in doubted or await self._glance(cell, course))
+            is_taken = is_open and await self._offer(replace(baton, number=number, course=course), baton)
             if not (is_taken or dark):
-                sights = await asyncio.gather(*(self._find(each) for each in range(cells) if each != cell))
+                others = (each for each in range(cells) if each != cell)
+                looks = (self._glance(each, course) if each in doubted else self._find(each) for each in others)
+                sights = await asyncio.gather(*looks)
                 dark = set(range(cells)) - {context.topology.cell_of(each[0]) for each in sights if each}
             if is_taken or self.baton.number > baton.number:
                 return True
@@ -107,7 +151,7 @@ class Ring:
             if cells - len(dark) < majority(cells):
                 break
             context.emit("visit_skipped", number=number, cell=cell)
-            course = rules.skipped(course, cell)
+            course = rules.darkened(course, cell, now() - began)
         sites = (site for cell in sorted(dark) for site in self._cells[cell])
         self.waiting = Waiting("a majority of the cells", context.names_down(sites))
         return False
@@ -124,7 +168,20 @@ class Ring:
             tried.add(found[0])
         return False
 
-    async def _find(self, cell: int, tried: set[int] | None = None) -> tuple[int, Seen] | None:
+    async def _glance(self, cell: int, course: Course) -> tuple[int, Seen] | None:
+        """Like `_find`, for a cell that was dark. An answer that comes too late counts the next time."""
+        finding = self._glances.get(cell)
+        if finding is None or (finding.done() and not finding.result()):
+            finding = self._glances[cell] = self._tasks.spawn(self._find(cell, needs_quorum=True))
+        await asyncio.wait([finding], timeout=max(len(WAVES) * self._calls.dialling_s, course.visit_s / 2))
+        if not finding.done():
+            return None
+        self._glances.pop(cell, None)
+        return finding.result()
+
+    async def _find(
+        self, cell: int, tried: set[int] | None = None, *, needs_quorum: bool = False
+    ) -> tuple[int, Seen] | None:
         """A member that can call the cell. The site's counterpart is asked first, and then others of all regions."""
         context, members = self._context, self._cells[cell]
         first, *others = rotated(members, context.topology.seat_of(context.me))
@@ -132,9 +189,9 @@ class Ring:
         order.sort(key=lambda site: not context.peers.is_up(site))
         asking = dict[asyncio.Task[Seen | None], int]()
         for count in WAVES:
-            asking |= {self._tasks.spawn(self._probe(site)): site for site in order[:count]}
+            asking |= {self._tasks.spawn(self._probe(site, needs_quorum)): site for site in order[:count]}
             del order[:count]
-            timeout_s = None if count == WAVES[-1] else self._calls.grace_s
+            timeout_s = None if count == WAVES[-1] else self._calls.dialling_s if needs_quorum else self._calls.grace_s
             while asking and (await asyncio.wait(asking, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]:
                 for task in [task for task in asking if task.done()]:
                     site, seen = asking.pop(task), task.result()
@@ -142,8 +199,9 @@ class Ring:
                         return site, seen
         return None
 
-    async def _probe(self, site: int) -> Seen | None:
-        seen = await self._context.peers.try_ask(site, Probe(self.baton.number), Seen, self._calls.purpose)
+    async def _probe(self, site: int, needs_quorum: bool) -> Seen | None:
+        request = Probe(self.baton.number, needs_quorum)
+        seen = await self._context.peers.try_ask(site, request, Seen, self._calls.purpose)
         if seen and seen.baton:
             self.hear(seen.baton)
         if seen and seen.is_over:

@@ -7,7 +7,8 @@ A restarted site has its views, its states and the last baton, and joins the nex
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,8 +20,10 @@ from skerry.formats.align import AlignStatus, Candidate
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import (
     Copy,
+    Course,
     Fetch,
     Fetched,
+    Holder,
     Offer,
     Presence,
     Probe,
@@ -35,22 +38,28 @@ from skerry.merge.chunks import Chunks
 from skerry.merge.desk import Desk, Told
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.visits import caller, states
+from skerry.merge.visits import caller, states, views
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
-from skerry.merge.visits.closing import Closing, take_copy
+from skerry.merge.visits.closing import Closing, Writer, take_copy
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background, Signal, now, until
 
 CALLING_ROUND_TRIPS = 1  # for the offer and the roster to travel, which nobody can time
+LONGEST_LOOK_S = 60.0
 BULK = {
     Wanted.STATES: Purpose.HANDOVER,
+    Wanted.STATE_OF_VIEW: Purpose.HANDOVER,
     Wanted.VIEWS: Purpose.PASSES,
     Wanted.NEWS: Purpose.PASSES,
     Wanted.UPDATES: Purpose.PASSES,
     Wanted.GRADIENTS: Purpose.PASSES,
 }
+
+
+def _bulk_purpose(request: Fetch) -> Purpose | None:
+    return Purpose.SEAL if request.is_last else BULK.get(request.wanted)
 
 
 class Result(NamedTuple):
@@ -75,11 +84,14 @@ class Visits:
         self._context, self._plan, self._store, self._chunks, self._desk = context, plan, store, chunks, desk
         self._around, self._tasks = around, Background(context.tasks)
         self._calls = calls = Calls(context, self._tasks)
-        self._setting = Setting(context, plan, desk, calls, states.States(store, calls), [])
+        self._views = views.Views(context, store, desk, calls)
+        self._setting = Setting(context, plan, desk, calls, states.States(store, calls), self._views, [])
         self.ring = Ring(self._setting, store, self._tasks, around.trade_end)
+        self._writer = Writer(self._setting, store, chunks, self.ring)
         self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
         self._closing: Closing | None = None
+        self._is_closing = False  # and it has not yet failed
         self._visit_tasks = Background(self._tasks)
         self._passing: asyncio.Task[Payloads | None] | None = None
         self._calling: tuple[int, asyncio.Task[Payloads | None]] | None = None
@@ -88,18 +100,22 @@ class Visits:
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = False  # in the visit before the last
+        self._moved_at = math.inf  # when its last roll call or visit began
         self._result: Result | None = None
         self._changed = Signal()
 
     async def run(self) -> Result:
         """Call once the average is on disk. It returns only in the cell that ends the visits."""
+        await self._views.open()
         self._setting.sizes.extend(await self._desk.open())
-        for chore in self._setting.states.keep_saving(), self.ring.keep_saving(), self.ring.watch(self._is_working):
+        saving = self._setting.states.keep_saving(), self._views.keep_saving(), self.ring.keep_saving()
+        for chore in *saving, self.ring.watch(self._is_working), self._wake_when_able():
             self._tasks.spawn(chore)
         self._changed.fire()
         await until(lambda: self._result, self._changed)
         assert self._result
-        self._context.emit("visits_over", passes=self.ring.baton.course.passes, cut_short=self._result.cut_short)
+        model, _, cut_short = self._result
+        self._context.emit("visits_over", passes=model.passes if model else 0, cut_short=cut_short)
         return self._result
 
     def stop(self) -> None:
@@ -109,7 +125,8 @@ class Visits:
         """Once no restart could need the site's views and states."""
         self.stop()
         self._desk.close()
-        self._context.tasks.spawn(self._store.drop(states.SERIES))
+        for series in states.SERIES, views.SERIES:
+            self._context.tasks.spawn(self._store.drop(series))
 
     def status(self) -> AlignStatus:
         baton, course, told = self.ring.baton, self.ring.baton.course, self._desk.told(self.ring.baton.steering)
@@ -127,15 +144,27 @@ class Visits:
         )
 
     def waiting(self) -> list[Waiting]:
-        return list(filter(None, [self.ring.waiting]))
+        context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
+        if (awaited := self._desk.awaited()) is not None:
+            found.append(Waiting(awaited, context.names([context.me])))
+        if rules.idle_laps(course) and not self._is_closing:
+            what = "write the result of" if course.closings or course.is_ordered else "go on with"
+            unable = context.names([context.me] * (not self._writer.is_able))
+            found.append(Waiting(f"trainers that can {what} the passes", unable))
+        elif now() - self._moved_at > rules.LONGEST * course.visit_s + context.patience_s and not self.ring.waiting:
+            if self._closing and self._is_closing:
+                found.append(self._closing.waiting())
+            elif self._is_working() or self._is_calling():
+                found.append(Waiting(f"pass {course.passes + 1}", context.names(self._calls.awaited())))
+        return list(filter(None, found))
 
     async def answer(self, peer: int, request: VisitRequest) -> object:
-        is_over, baton = self._tasks.stopped, self.ring.baton
+        is_over = self._tasks.stopped
         match request:
-            case Probe(number) if not is_over:
+            case Probe(number, needs_quorum) if not is_over:
+                is_able, baton = not needs_quorum or await self._calls.reaches_quorum(), self.ring.baton
                 is_working = self._is_working() and self._visit is not None and self._visit.number >= number
-                is_calling = self._calling is not None and not self._calling[1].done()
-                return Seen(True, is_working or is_calling, baton if baton.number > number else None)
+                return Seen(is_able, is_working or self._is_calling(), baton if baton.number > number else None)
             case Probe():
                 return Seen(is_over=True)
             case RollCall(number):
@@ -145,13 +174,15 @@ class Visits:
             case Offer() if not is_over:
                 return await self._call(request)
             case Copy(candidate, hold_s) if not is_over:
+                if self._store.failure:
+                    return Fetched()
                 if candidate not in self._copies:
                     self._copies[candidate] = self._tasks.spawn(take_copy(self._context, self._chunks, candidate))
                 return await held(self._copies[candidate], hold_s)
             case Fetch() if not is_over:
                 began, found = now(), await self._fetched(request)
                 size_bytes = int(billed_bytes(self._context.plan, sum(map(len, found.payloads or ()))))
-                purpose = BULK.get(request.wanted) if found.payloads else None
+                purpose = _bulk_purpose(request) if found.payloads else None
                 size_bytes += int(self._visit.owed_bytes()) if self._visit and purpose is Purpose.PASSES else 0
                 is_affordable = not purpose or self._context.account.affords(size_bytes, purpose, bulk=True)
                 found = replace(found, held_s=now() - began) if purpose else found
@@ -163,7 +194,7 @@ class Visits:
     def parcel_of(self, request: VisitRequest, answer: object) -> tuple[Purpose, bool]:
         """What the answer is charged to, and whether it is bulk."""
         has_payloads = isinstance(answer, Fetched) and bool(answer.payloads)
-        purpose = BULK.get(request.wanted) if isinstance(request, Fetch) and has_payloads else None
+        purpose = _bulk_purpose(request) if isinstance(request, Fetch) and has_payloads else None
         return purpose or self._calls.purpose, purpose is not None
 
     def _is_stalled(self, size_bytes: int) -> bool:
@@ -176,6 +207,20 @@ class Visits:
 
     def _is_working(self) -> bool:
         return self._passing is not None and not self._passing.done()
+
+    def _is_calling(self) -> bool:
+        return self._calling is not None and not self._calling[1].done()
+
+    async def _wake_when_able(self) -> None:
+        """Runs until cancelled. After a long lack of trainers the baton rests for long, so one that is back says so."""
+        ring, pauses = self.ring, self._context.backoff(1, growth=1.3)
+        while await until(lambda: rules.idle_laps(ring.baton.course), ring.changed):
+            began = now()
+            while not self._writer.is_able:  # no signal says so
+                await asyncio.sleep(max(self._calls.prompt_s, min((now() - began) / 16, LONGEST_LOOK_S)))
+            await ring.wake()
+            await pauses.sleep()
+            await until(lambda: not self._writer.is_able, ring.changed)
 
     def _presence(self, peer: int, number: int) -> Presence:
         context, known = self._context, self.ring.baton.number
@@ -194,6 +239,7 @@ class Visits:
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
+        presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
@@ -210,6 +256,7 @@ class Visits:
                 return Fetched(())
             if calling:
                 calling.cancel()
+            self._moved_at = now()
             self._calling = offer.baton.number, (calling := self._tasks.spawn(call()))
         return await held(calling, offer.hold_s)
 
@@ -226,7 +273,10 @@ class Visits:
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
         self._visit = visit = Visit(self._setting, roster, tasks)
-        self._closing = Closing(self._setting, visit, self._chunks, tasks) if baton.course.closings else None
+        self._closing = Closing(self._setting, visit, self._writer, tasks) if baton.course.closings else None
+        may_end = self._may_end or baton.course.closings > len(context.plan.cells)
+        self._is_closing = bool(self._closing and may_end and (roster.writers or not baton.course.passes))
+        self._moved_at = now()
         self._passing = tasks.spawn(self._pass_on(visit, self._closing))
         owned = sum(len(lot.parts) for lot in roster.lots if lot.owners[0] == context.me)
         context.emit("visit", number=baton.number, caller=context.name(roster.caller), owned=owned)
@@ -234,30 +284,40 @@ class Visits:
 
     async def _pass_on(self, visit: Visit, closing: Closing | None) -> Payloads | None:
         context, roster, baton, began = self._context, visit.roster, visit.roster.baton, now()
-        cells = len(context.plan.cells)
-        if closing and (self._may_end or baton.course.closings > cells):
+        if closing and self._is_closing:
             model = await closing.run() if baton.course.passes else None
-            if model or not baton.course.passes or baton.course.closings > 2 * cells:
+            if model or (not baton.course.passes and await self.ring.may_end(baton)):
                 trouble = rules.cut_short(self._plan, replace(baton.course, passes=model.passes if model else 0))
-                trouble = trouble if model or not baton.course.passes else rules.NO_RESULT
                 self._result = Result(model, self._desk.told(baton.steering), trouble)
                 self._changed.fire()
                 return ()
+            self._is_closing = False
         await visit.until_sent()
         for site in roster.line[: roster.line.index(context.me)]:
             if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None:
                 break
         else:
-            owners, senders = await visit.steps()
+            holders = states.with_holders(baton, len(roster.views), await visit.steps())
             took_s = now() - began + CALLING_ROUND_TRIPS * context.plan.link.round_trip_s
-            holders = states.with_holders(baton, len(roster.views), owners)
-            sizes = self._setting.sizes or [1] * len(holders)
-            steps = sum(size * each[0].steps for size, each in zip(sizes, holders, strict=False) if each)
-            course = rules.ended(baton.course, senders, took_s, steps / sum(sizes)) if roster.lots else baton.course
+            before, steps = map(self._mean_steps, (baton.holders, holders))
+            course = rules.idled(baton.course)
+            if roster.lots:
+                course = rules.ended(baton.course, took_s, steps, has_stepped=steps != before)
+            await self.ring.rest(course, partial(self._has_news_for, course))
             await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()
         self._visit_tasks.spawn(visit.catch_up())
         return ()
+
+    def _mean_steps(self, holders: Sequence[Sequence[Holder]]) -> float:
+        sizes = self._setting.sizes or [1] * len(holders)
+        return sum(size * each[0].steps for size, each in zip(sizes, holders, strict=False) if each) / (sum(sizes) or 1)
+
+    def _has_news_for(self, course: Course) -> bool:
+        """An order or the deadline, with which the cells would end the visits."""
+        is_overdue = self._around.clock.is_overdue()
+        is_new = self._around.is_ordered() > course.is_ordered or is_overdue > course.is_overdue
+        return is_new and not course.closings
 
     async def _fetched(self, request: Fetch) -> Fetched:
         visit = self._visit if self._visit and self._visit.number == request.number else None
@@ -268,7 +328,9 @@ class Visits:
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
-            return Fetched(await self._setting.updates_since(request.which, request))
+            return Fetched(await self._views.updates_since(request.which, request))
+        if request.wanted in (Wanted.VIEWS_STEPS, Wanted.STATE_OF_VIEW):
+            return Fetched(await self._views.answer(request))
         if self._promise[0] == request.number > (self._visit.number if self._visit else 0) and now() < self._promise[2]:
             before, began = self._visit, now()  # so the roster is on its way
             if not await until(lambda: self._visit is not before, self._changed, timeout_s=request.hold_s):

@@ -2,12 +2,13 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Baton, Fetch, Holder, Wanted
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.calls import Calls, Payloads
@@ -16,12 +17,18 @@ from skerry.waiting import Signal, until
 SERIES = "part-states"
 DOWNLOADS = 4  # at a time, since an outage loses those under way
 HOLDERS = 4  # that a baton lists for each part
+LOST_VISITS = 6  # or a lap, which is what going on from a view loses
 
 
 class State(NamedTuple):
     message: bytes = b""
     steps: int = 0
-    members: bytes = b""  # a bitmap of those in the last one, which no baton has had
+    members: bytes = b""  # a bitmap of the sites whose gradients are in those
+    finishers: bytes = b""  # and in the last of them, if they were of finishing visits
+
+    def stepped(self, message: bytes, senders: Collection[int], *, is_finishing: bool) -> "State":
+        finishers = [*marked(self.finishers), *senders] if is_finishing else []
+        return State(message, self.steps + 1, bitmap([*marked(self.members), *senders]), bitmap(finishers))
 
 
 _DATED = msgspec.msgpack.Decoder(tuple[int, State])  # with the number of the visit that made it
@@ -33,6 +40,16 @@ def with_holders(baton: Baton, parts: int, owners: Mapping[int, Holder]) -> tupl
     for part, owner in owners.items():
         holders[part] = (owner, *(each for each in holders[part] if each.site != owner.site))[:HOLDERS]
     return tuple(holders)
+
+
+def lost_visits(baton: Baton) -> int:
+    return max(LOST_VISITS, len(baton.course.affords))
+
+
+def _recent_holders(baton: Baton, part: int) -> list[Holder]:
+    """If few sites own a part, its last holders go back further than the views do."""
+    holders = baton.holders[part] if baton.holders else ()
+    return [each for each in holders if each.steps >= holders[0].steps - lost_visits(baton)]
 
 
 def last_owners(baton: Baton) -> dict[int, Holder]:
@@ -66,7 +83,7 @@ class States:
 
     async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float]) -> dict[int, State]:
         """The newest state in reach, of each of those parts that has any."""
-        holders = {part: list(baton.holders[part]) if baton.holders else [] for part in sizes_bytes}
+        holders = {part: _recent_holders(baton, part) for part in sizes_bytes}
         states = {part: State() for part in sizes_bytes if not holders[part]}
         downloads, stepping = asyncio.Semaphore(DOWNLOADS), set(last_owners(baton).values())
 

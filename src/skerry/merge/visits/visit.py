@@ -16,18 +16,17 @@ from msgspec.structs import replace
 
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
-from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held, until_done
 from skerry.merge.visits.dealing import STATE_MARGIN
-from skerry.merge.visits.states import State, States
+from skerry.merge.visits.states import LOST_VISITS, State, States, lost_visits
+from skerry.merge.visits.views import Views
 from skerry.waiting import Background, now
 
 MOST_UPDATES, MOST_GRADIENTS, MOST_STEPS = 0.85, 0.7, 0.85  # the shares that are waited for without limit
 NEAR_GRADIENTS = 0.35  # the share from which the baton need not wait for a step
-LOST_VISITS = 6  # or a lap, which is what going on from a view loses
 CATCH_UP_LAPS = 0.3  # after a visit of its cell
 LEAST_FRESH = 0.6  # of the model: a gradient at older views would do more harm than good
 
@@ -41,35 +40,28 @@ class Setting:
     desk: Desk
     calls: Calls
     states: States
+    views: Views
     sizes: list[int]  # of the parts; empty until the desk is open
 
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
 
     async def states_of(self, roster: Roster, parts: Sequence[int], *, must: bool) -> dict[int, State]:
-        """A view stands in for a state that has long been out of reach, or for a while if it `must`."""
+        """The newest view stands in for a state that has long been out of reach, or for a while if it `must`."""
         baton, sizes_bytes = roster.baton, {part: self.plan.state_bytes * self.share([part]) for part in parts}
         states = await self.states.fetch(baton, sizes_bytes)
         for _ in range(LOST_VISITS * must):
             if missing := {part: each for part, each in sizes_bytes.items() if part not in states}:
                 await asyncio.sleep(max(baton.course.visit_s, self.context.patience_s))
                 states |= await self.states.fetch(baton, missing)
+        lost = {}
         for part in (part for part in parts if part not in states):
-            if must or baton.number - baton.holders[part][0].number > max(LOST_VISITS, len(self.context.plan.cells)):
+            if must or baton.number - baton.holders[part][0].number > lost_visits(baton):
                 self.context.emit("visit_state_lost", number=baton.number, part=part)
-                steps = max(0, baton.holders[part][0].steps - len(self.context.plan.cells))
-                states[part] = State(await self.desk.state_of_view(part), steps)
+                lost[part] = sizes_bytes[part]
             elif baton.holders[part][0].steps <= 1:  # the state before that one is the average, which all have
                 states[part] = State()
-        return states
-
-    async def updates_since(self, parts: Sequence[int], request: Fetch) -> Payloads | None:
-        if not (self.sizes and (own := self.desk.lineages())) or max(parts, default=0) >= len(own):
-            return None
-        theirs = list(zip(parts, request.lineages, strict=False))
-        if request.wanted is Wanted.NEWS and any(own[part].changes <= each.changes for part, each in theirs):
-            return None
-        return tuple([await self.desk.update_since(*each) for each in theirs])
+        return states | await self.views.newest(baton, lost) if lost else states
 
 
 class Visit:
@@ -117,22 +109,21 @@ class Visit:
     async def until_sent(self) -> None:
         await (self._until_updated() if self._context.me in self.roster.line[:2] else asyncio.wait([self._gradients]))
 
-    async def steps(self) -> tuple[dict[int, Holder], set[int]]:
-        """Who steps each part, and whose gradients were in the steps before."""
-        owners, senders = dict[int, Holder](), set[int]()
+    async def steps(self) -> dict[int, Holder]:
+        """Who steps each part."""
+        owners = dict[int, Holder]()
 
         async def ask(lot: int) -> None:
             for site in self.roster.lots[lot].owners:
                 if found := await self._calls.fetch(site, self.request(Wanted.STEPPING, [lot])):
-                    made = (Holder(site, self.number, n) for n in msgspec.msgpack.decode(found[1], type=list[int]))
-                    owners.update(zip(self.roster.lots[lot].parts, made, strict=True))
-                    return senders.update(marked(found[0]))
+                    made = (Holder(site, self.number, n) for n in msgspec.msgpack.decode(found[0], type=list[int]))
+                    return owners.update(zip(self.roster.lots[lot].parts, made, strict=True))
 
         asking = {self._tasks.spawn(ask(lot)): self._share(lot) for lot in range(len(self.roster.lots))}
         await self._calls.most(asking, MOST_STEPS)
         for task in asking:
             task.cancel()
-        return owners, senders
+        return owners
 
     async def is_stepping(self, parts: Sequence[int], hold_s: float) -> bool:
         """Still, after a wait."""
@@ -170,7 +161,7 @@ class Visit:
             return found
         if request.wanted is Wanted.STEPPING:
             return Fetched(is_coming=lot in self._steps)
-        return Fetched(await self._setting.updates_since(parts, request))
+        return Fetched(await self._setting.views.updates_since(parts, request))
 
     async def _update(self, lot: int) -> Payloads | None:
         """None if the site's views of the lot stay old."""
@@ -204,8 +195,7 @@ class Visit:
     async def _copy(self, site: int, request: Fetch, parts: Sequence[int]) -> bool:
         found = await self._calls.fetch(site, request, self._plan.change_bytes * self._setting.share(parts))
         with suppress(ValueError):
-            for part, update in zip(parts, found or (), strict=True):
-                await self._desk.apply(part, update)
+            await self._setting.views.apply(parts, found or ())
             return True
         return False
 
@@ -218,7 +208,7 @@ class Visit:
         if self.is_passed or not states or len(states) < len(parts):
             return None
         for part in parts:
-            await self._desk.follow(part, states[part].message)
+            await self._setting.views.follow(part, states[part])
         self.owned += self._share(lot)
         self._context.emit("visit_followed", number=self.number, parts=len(parts))
         self._begin_step(lot, self._step(lot, states))
@@ -264,9 +254,8 @@ class Visit:
 
         def tell() -> None:
             if not self._near[lot].done():
-                members = [site for part in parts for site in marked(states[part].members)]
                 steps = [states[part].steps + bool(so_far()) for part in parts]
-                self._near[lot].set_result((bitmap(members), msgspec.msgpack.encode(steps)))
+                self._near[lot].set_result((msgspec.msgpack.encode(steps),))
 
         async def tell_early() -> None:
             await until_done(weights, NEAR_GRADIENTS)
@@ -283,7 +272,7 @@ class Visit:
         for place, part in enumerate(parts if sent else ()):
             gradients = {site: found[place] for site, found in sent.items()}
             message = await self._desk.step(part, states[part].message, gradients, roster.baton.steering)
-            states[part] = State(message, states[part].steps + 1, bitmap(sent))
+            states[part] = states[part].stepped(message, sent, is_finishing=roster.baton.course.is_finishing)
         self._setting.states.put(self.number, states)
         self._context.emit("visit_stepped", number=self.number, parts=len(parts), members=len(sent))
 

@@ -15,7 +15,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.whole.task_source import task_fit
 from skerry.linux import release_freed_memory, uncontended_s
-from skerry.merge.align.trainer_port import Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
+from skerry.merge.align.trainer_port import Again, Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
@@ -108,6 +108,8 @@ class Follower:
                 trainee.mixer.pass_suspicion = aligner.suspicion or self._record.suspicion
                 aligner.finding = order.finding
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
+            case Again():
+                offer = Offer(offer.tag, offer.passes, offer.lineage)
             case End():
                 handover = aligner.end()
                 return replace(
@@ -116,7 +118,9 @@ class Follower:
         if order.wanted and gradients and not aligner.done:
             yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
             offer.addends = aligner.addends(gradients.withheld_loss)
-            self._count(aligner.finding)
+            offer.has_failed = not offer.addends and (isinstance(gradients, TaskGradients) or not gradients.absence)
+            if not isinstance(order, Again):
+                self._count(aligner.finding)
             if offer.addends and (number := aligner.fit_due()) is not None:
                 found = yield from self._measure(gradients, number)
                 self._fit = found and replace(found, visit=number)

@@ -82,4 +82,4 @@ class Visitor:
         try:
             return Offer(handover=(correction.encode(model, average, self._layout, bits, bounded), []))
         except ValueError:
-            return Offer()
+            return Offer(has_failed=True)

@@ -94,7 +94,7 @@ class _Run:
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
         self._pass(cell, senders, lots)
-        self.course = rules.ended(after, senders, plan.visit_s)
+        self.course = rules.ended(after, plan.visit_s)
         return True
 
     def weights(self) -> Weights:

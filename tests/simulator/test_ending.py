@@ -1,0 +1,213 @@
+"""No timer, count of tries or single site ends aligning without the passes that were made."""
+
+import pytest
+
+from simulator import healing
+from simulator.broken import Broken
+from simulator.desk import StandInDesk
+from simulator.healing import shipped_passes
+from simulator.orders import give_order
+from simulator.plans import HOUR_S, planned_passes
+from simulator.visit_checks import mean_steps
+from skerry.formats.align import Outcome
+from skerry.merge.align.stage import Align
+from skerry.merge.visits.course import NO_RESULT
+from tests.simulator.telling import DAY_S, run_to, status, story
+
+KINDS = pytest.mark.parametrize(("whole", "cells"), [(True, 2), (False, 1), (False, 3)])
+
+
+def fleet_of(whole, cells, size=4, **setting):
+    passes = {"turns": "whole", "passes": 8, "parts": 3} if whole else {"passes": 32}
+    return story(cells * size, cell_size=size, steps=4, coarse=True, duration_s=6 * HOUR_S, **passes | setting)
+
+
+def make_passes(fleet, count):
+    run_to(fleet, "aligning")
+    while fleet.annals.most_passes < count:
+        fleet.run_for(0.1)
+        assert fleet.now_s < DAY_S
+
+
+def order(fleet, site=0):
+    give_order(fleet, site, fleet.cutoff_s, quick=True)
+
+
+def shipped(fleet):
+    assert fleet.finish(DAY_S)
+    return shipped_passes(fleet)
+
+
+def waits(fleet):
+    return {each.what for machine in fleet.running() for each in status(fleet, machine.site).waiting}
+
+
+@KINDS
+@pytest.mark.parametrize("fault", ["fails", "hangs"])
+def test_an_order_waits_by_name_for_a_trainer_to_write_the_passes(whole, cells, fault):
+    with fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 5)
+        heal = trouble.upset_trainers(range(4 * cells), fault)
+        order(fleet)
+        fleet.run_for(HOUR_S)
+        assert "trainers that can write the result of the passes" in waits(fleet)
+        heal()
+        assert shipped(fleet) >= 5
+
+
+@KINDS
+@pytest.mark.parametrize("fault", ["fails", "bad batches"])
+@pytest.mark.parametrize("passes", [0, 5])
+def test_the_passes_go_on_once_all_trainers_work_again(whole, cells, fault, passes):
+    with fleet_of(whole, cells, spare_models=3) as (fleet, trouble):
+        make_passes(fleet, passes)
+        heal = trouble.upset_trainers(range(4 * cells), fault)
+        fleet.run_for(600)
+        assert "trainers that can go on with the passes" in waits(fleet)
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+def test_a_cell_whose_trainers_are_gone_for_good_hands_its_turns_on():
+    with fleet_of(False, 3) as (fleet, trouble):
+        make_passes(fleet, 5)
+        trouble.upset_trainers(fleet.plan.cells[0], "fails")
+        run_to(fleet, "aligned")
+        assert fleet.now_s < fleet.plan.duration_s
+        assert shipped(fleet) > planned_passes(fleet.plan) / 2
+
+
+@pytest.mark.parametrize("fault", ["fails", "hangs"])
+@pytest.mark.parametrize("seat", range(4))
+def test_any_one_site_with_a_trainer_writes_the_result(fault, seat):
+    with fleet_of(True, 4) as (fleet, trouble):
+        make_passes(fleet, 5)
+        heal = trouble.upset_trainers(set(range(16)) - {fleet.plan.cells[3][seat]}, fault)
+        order(fleet)
+        assert fleet.run_until(lambda: fleet.events("aligned"), 120)
+        heal()
+        assert shipped(fleet) >= 5
+
+
+def test_a_trainer_that_is_back_after_hours_writes_the_result_at_once():
+    with fleet_of(True, 3) as (fleet, trouble):
+        make_passes(fleet, 5)
+        heals = [trouble.upset_trainers([site], "fails") for site in range(12)]
+        order(fleet)
+        fleet.run_for(10 * HOUR_S)
+        heals[7]()
+        assert fleet.run_until(lambda: fleet.events("aligned"), 300)
+        for heal in heals:
+            heal()
+        assert shipped(fleet) >= 5
+
+
+def test_an_order_in_a_split_keeps_the_whole_passes():
+    with fleet_of(True, 2) as (fleet, trouble):
+        make_passes(fleet, 6)
+        heal = trouble.isolate(fleet.plan.cells[0])
+        for cell in fleet.plan.cells:
+            order(fleet, cell[0])
+        fleet.run_for(3 * HOUR_S)
+        assert "a majority of the cells" in waits(fleet)
+        heal()
+        assert shipped(fleet) >= 5
+
+
+@pytest.mark.parametrize("whole", [True, False])
+def test_an_order_to_a_cell_that_is_cut_off_from_the_start_drops_no_passes_of_the_others(whole):
+    with fleet_of(whole, 3) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        revive = trouble.upset_trainers(first := fleet.plan.cells[0], "fails")
+        assert fleet.run_until(lambda: len(fleet.events("aligning")) == 12, DAY_S)
+        heal = trouble.isolate(first)
+        fleet.run_for(1)
+        for site in first:
+            fleet.machines[site].incarnation.ask(lambda each: each.align.close())
+        revive()
+        make_passes(fleet, 12)
+        heal()
+        assert shipped(fleet) >= 11
+
+
+@pytest.mark.parametrize(
+    ("cells", "size", "dead"),
+    [(2, 7, lambda cells: [*cells[0][:3], *cells[1][3:6]]), (7, 4, lambda cells: sum(cells[:3], ()))],
+)
+def test_any_live_site_of_another_cell_may_keep_the_result(cells, size, dead):
+    with fleet_of(True, cells, size) as (fleet, trouble):
+        make_passes(fleet, 8)
+        starts = [trouble.crash(site, power_loss=True) for site in dead(fleet.plan.cells)]
+        make_passes(fleet, 10)
+        order(fleet, fleet.running()[0].site)
+        assert fleet.run_until(lambda: fleet.events("visits_over"), 600)
+        for start in starts:
+            start()
+        assert shipped(fleet) >= 9
+
+
+def test_a_writer_that_was_away_goes_on_from_the_newest_views_and_claims_no_more():
+    with fleet_of(True, 2, 9, passes=12, parts=1) as (fleet, trouble):
+        make_passes(fleet, 3)
+        heals = [trouble.pause(cell[-1]) for cell in fleet.plan.cells]
+        make_passes(fleet, 16)
+        others = [site for cell in fleet.plan.cells for site in cell[:-1]]
+        revive = trouble.upset_trainers(others, "fails")
+        fleet.run_for(60)
+        for site in others:
+            fleet.machines[site].piece_db.write(fleet.now_s, {"part-states#0": None})
+        order(fleet)
+        fleet.run_for(60)
+        for heal in heals:
+            heal()
+        run_to(fleet, "aligned")
+        revive()
+        assert shipped(fleet) == mean_steps(fleet, fleet.finals[0].manifest) >= 13
+
+
+@pytest.mark.parametrize("silent", [2, 4])
+def test_a_silent_cell_does_not_hold_up_every_lap(silent):
+    with fleet_of(True, 3, passes=24, rate_bytes_s=5e6, round_trip_s=0.01) as (fleet, trouble):
+        make_passes(fleet, 2)
+        began_s = fleet.now_s
+        make_passes(fleet, 6)
+        calm_s = (fleet.now_s - began_s) / 4
+        heals = [trouble.pause(site) for site in fleet.plan.cells[1][:silent]]
+        make_passes(fleet, 10)
+        began_s = fleet.now_s
+        make_passes(fleet, 20)
+        assert fleet.now_s - began_s < 1.5 * 10 * calm_s
+        for heal in heals:
+            heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan)
+
+
+def test_weights_that_most_of_a_cell_finds_not_finite_end_the_passes_and_say_so(monkeypatch):
+    async def correction(*_):
+        raise ValueError
+
+    monkeypatch.setattr(StandInDesk, "correction", correction)
+    with pytest.raises(Broken, match="none was judged"), fleet_of(True, 2) as (fleet, _):
+        fleet.record(fleet.machines[0], "FAULT diverging")
+    assert fleet.finals[0].manifest.cut_short == NO_RESULT
+
+
+@KINDS
+def test_the_checks_take_no_reason_for_passes_that_were_never_judged(monkeypatch, whole, cells):
+    monkeypatch.setattr("skerry.merge.align.steering.outcome_of", lambda *_: Outcome(cut_short="a reason"))
+    with pytest.raises(Broken, match="none was judged"), fleet_of(whole, cells) as (fleet, _):
+        fleet.record(fleet.machines[0], "FAULT planted")
+
+
+@KINDS
+def test_the_checks_notice_a_wait_without_a_name(monkeypatch, whole, cells):
+    monkeypatch.setattr(Align, "waiting", lambda _: [])
+    with pytest.raises(Broken, match="no site names a wait"), fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 5)
+        fleet.timeline.after(HOUR_S, trouble.upset_trainers(range(4 * cells), "fails"))
+
+
+@pytest.mark.parametrize("whole", [True, False])
+@pytest.mark.parametrize("seed", range(12))
+def test_a_fault_that_heals_costs_no_passes(whole, seed):
+    assert not healing.run_seed(seed, whole=whole)[0].broken
