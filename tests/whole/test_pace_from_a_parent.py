@@ -25,3 +25,12 @@ def test_rate_and_decay_begin_at_a_third_and_a_retreat_leaves_enough_to_learn():
 def test_passes_that_soon_know_a_months_rows_by_heart_go_back_once():
     assert retreats(NEXT, overfit=10) == 1
     assert retreats(NEXT, overfit=2) == retreats(NEXT, overfit=10, since=0.3) == retreats(FIRST, overfit=10) == 0
+
+
+def test_half_of_a_few_passes_still_go_as_far_as_all_would_at_a_third_of_the_rate():
+    """A slow fleet makes as few as half of its passes. At the same rate, those left a new class half learned."""
+
+    def distance(settings, visits):
+        return sum(Attempt().pace(settings, 0.0, visit / visits, 1 / visits).rate for visit in range(visits))
+
+    assert distance(FIRST, 114) / 3 < distance(NEXT, 57) < distance(FIRST, 57)

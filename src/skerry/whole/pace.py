@@ -18,6 +18,7 @@ from skerry.whole.steps import Pace
 WILDEST = 16.0  # in medians of its cell: no member's loss counts for more
 CHANCE = 3.0  # standard errors
 FEWEST_VISITS = 650  # fewer get only their share of the decay, since their steps could not make up for more
+PARENTS_VISITS = 300  # for which `parents_share` holds. Fewer take longer steps: journal/bug-124-few-passes.md
 EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: for how long a rate is on trial, and the latest that one can fail
 LOST_GAIN = 0.25  # of what the loss had fallen by. A smaller rise is no harm, however near to 0 the loss was
@@ -100,7 +101,8 @@ class Attempt(Struct, frozen=True, array_like=True):
         """`decay` is for all visits together. It follows the rate."""
         if self.number and self.visits < RETREAT_VISITS:
             return Pace(0.0, retreats=True)
-        first, caution = (settings.parents_share,) * 2 if settings.has_parent else (1.0, settings.caution)
+        few = min(1.0, settings.parents_share * math.sqrt(max(1.0, PARENTS_VISITS * share)))
+        first, caution = (few, settings.parents_share) if settings.has_parent else (1.0, settings.caution)
         done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(caution, self.number)
         rate = first * max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
