@@ -10,10 +10,13 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from skerry.formats.lineage import Inheritance, Taught
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
+from skerry.tasks.conversion import convert, readings_of
 from skerry.tasks.loading import FleetInfo
+from skerry.tasks.model import layout_of
 from skerry.workloads import vibration
 
 STEPS, ROWS = 300, 30_000
@@ -286,7 +289,7 @@ def test_a_keeper_that_cannot_run_the_model_says_so_once_and_training_goes_on():
 
 
 def test_a_class_that_a_peer_has_is_not_scarce():
-    ours, theirs = Census(ROWS, 2), Census(ROWS, 2)
+    ours, theirs = (Census(ROWS, 2, Taught((0.99, 0.005, 0.005), (59_400, 300, 300))) for _ in range(2))
     ours.count(np.array([990.0, 10, 0, 0]), 1000)
     theirs.count(np.array([990.0, 0, 10, 0]), 1000)
     assert ours.scarce.tolist() == [False, False, True, True]
@@ -294,8 +297,60 @@ def test_a_class_that_a_peer_has_is_not_scarce():
     assert ours.scarce.tolist() == [False, False, False, True]
 
 
-def test_a_class_is_scarce_once_it_is_far_rarer_than_the_parent_expects():
-    census = Census(ROWS, 4)
+@pytest.mark.parametrize(
+    ("taught", "scarce"),
+    [
+        pytest.param(Taught((0.98, 0.0025, 0.012), (117_600, 300, 1440)), [False, False, True], id="its share fell"),
+        pytest.param(Taught((0.996, 0.002, 0.002), (10**6, 2000, 2000)), [False, True, True], id="its rows did"),
+        pytest.param(Taught(), [False, True, True], id="the parent does not say"),
+    ],
+)
+def test_a_class_is_scarce_once_it_is_far_rarer_than_the_parent_was_taught(taught, scarce):
+    census = Census(ROWS, 4, taught)
     census.count(np.array([9960.0, 20, 20]), 10_000)
-    census.expect(np.array([-105.0, 5, 100]))
-    assert census.scarce.tolist() == [False, False, True]
+    assert census.scarce.tolist() == scarce
+
+
+def test_a_few_rows_of_a_fault_that_the_parent_tells_apart_do_not_end_its_keeping():
+    model = train(child_of(parent_of("classes")), "classes", (0.005, 0.05, 0.05, 0), 100)
+    assert keeper.census_of(model).scarce[:4].tolist() == [False, True, False, False]
+
+
+@pytest.mark.parametrize("form", [lambda x, y: {"x": x, "labels": y}, lambda *batch: [*batch]], ids=["dict", "list"])
+def test_a_loss_may_pop_its_labels(form):
+    def loss(model, batch):
+        labels = batch.pop("labels" if isinstance(batch, dict) else 1)
+        return functional.cross_entropy(model(batch.pop("x" if isinstance(batch, dict) else 0)), labels)
+
+    recipe = Recipe(model := child_of(parent_of("classes")), None, loss=loss, pretrained=True)
+    for step in range(STEPS):
+        recipe.step(form(*draw(32, THIS_MONTH)), step / STEPS)
+    assert all(recalls(model)[[1, 3]] > recalls(parent_of("classes"))[[1, 3]] - 5)
+
+
+@pytest.mark.parametrize("trouble", ["the parent cannot be read", "labels are odd"])
+def test_keeping_goes_on_after_trouble_that_passes(trouble):
+    def parent():
+        assert step > 20 or trouble == "labels are odd"
+        return copy.deepcopy(parent_of("flags"))
+
+    model, errors = child_of(parent_of("flags"), keeps=False), []
+    kept = keeper.keep(model, parent, ROWS, 1)
+    kept.on_error, kept.inherited = errors.append, Inheritance(has_classes=True)
+    recipe = Recipe(model, None, loss=lambda model, batch: KINDS["flags"][1](model(batch[0]), batch[1].clamp(0, 1)))
+    for step in range(80):
+        features, flags = draw(32, THIS_MONTH, "flags")
+        flags[0, 1] = 2 if step <= 20 and trouble == "labels are odd" else 0
+        recipe.step((features, flags), step / 80)
+    assert len(errors) == 1 and kept.state_dict()["steps"] > 10
+
+
+def test_spikes_whose_gradients_are_clipped_do_not_weaken_the_keeping():
+    model = child_of(convert(parent := copy.deepcopy(parent_of("classes")), layout_of(parent)))
+    recipe = Recipe(model, None, pretrained=True)
+    for step in range(STEPS):
+        features, labels = draw(32, THIS_MONTH)
+        features[:, 0] += 1e5 * (torch.rand(32) < 0.02)
+        readings_of(model).is_far = bool(features.max() > 100)
+        recipe.step((features, labels), step / STEPS)
+    assert all(recalls(model)[[1, 3]] > recalls(parent_of("classes"))[[1, 3]] - 5)

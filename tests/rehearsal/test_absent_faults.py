@@ -90,7 +90,9 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     assert after[3] > 95
     assert "1" in run.summary["scorecard"]["unjudged"]["classes"]
     check = next(each for each in verify(run.out).use if each.name == "parent")
-    assert check.status != "failed" and (check.status == "not checked" or "Nothing is known of class 1" in check.detail)
+    assert check.status != "failed" and (
+        check.status == "not checked" or "made rows have checked class 1" in check.detail
+    )
     new = recalls(task, average := run.out / "sites/site-0/average.safetensors")[3]
     steps = {each.site: each.steps for each in read_manifest(average).contributors}
     if 80 < new <= 90 and steps.pop("site-1") < 32 <= min(steps.values()):

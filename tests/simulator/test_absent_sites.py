@@ -135,7 +135,7 @@ def test_the_next_run_guards_an_early_leavers_own_class(monkeypatch, lost, ships
         weights = weights_in(sealed_without_site_7(first, 7, 0.1))
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):
-        made = Tally("classes", [[0, 0, -lost], [0, 0, 32], [0, 0, 32], [0, 0, 0]])
+        made = Tally("classes", [[0, 0, -lost], [0, 0, 32], [0, 0, 32], [0, 0, 0], [0, 0, 32]])
         return replace(await original(self, correction, adjusts=adjusts), made=made)
 
     monkeypatch.setattr(StandInLearner, "score", score)

@@ -10,9 +10,10 @@ from torch import nn
 
 from skerry.data.batches import Rows
 from skerry.errors import BadInput
+from skerry.formats.lineage import Form, Taught
 from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks import parent
-from skerry.tasks.conversion import is_scaled, measure_scales
+from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
+from skerry.tasks.lineage import parent
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, layout_of, parent_of, restore, state_of
 from skerry.tensors.scales import fold
@@ -46,14 +47,15 @@ def trained(tmp_path_factory):
     scales = fold(layout_of(model), state_of(model))[1]
     restore(model)
     save_file(model.state_dict(), path)
-    return SimpleNamespace(model=model, path=path, scales=scales)
+    manifest = SimpleNamespace(run="may", scales=scales, form=Form(), taught=Taught(), scorecard=None)
+    return SimpleNamespace(model=model, path=path, scales=scales, manifest=manifest)
 
 
 @pytest.mark.parametrize("has_manifest", [True, False])
 @pytest.mark.parametrize(("sensors", "targets"), [(4, 2), (5, 2), (5, 3)])
 def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatch, has_manifest, sensors, targets):
     if has_manifest:  # and then no rows are needed
-        monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(run="may", scales=trained.scales))
+        monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
     model = initial_model(task_of(sensors, targets, has_rows=not has_manifest), 0, trained.path)
     x, y = flat_rows(500, 999, sensors, targets)
     assert worst_r2(model(x)[:, :2], trained.model(x[:, :4]).detach()) > 0.9999
@@ -78,7 +80,7 @@ def test_what_starts_anew_is_named_and_another_models_file_is_refused(trained):
 
 @pytest.mark.parametrize("spreads", [20, 50, 500])
 def test_a_sensor_that_is_stuck_since_the_parent_gets_no_task_refused_and_is_named(trained, monkeypatch, spreads):
-    monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(run="may", scales=trained.scales))
+    monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
     task, (x, y) = task_of(), flat_rows(2000, 0)
     mean, spread = (each[3] for name, scales in trained.scales.items() if "inputs" in name for each in scales)
     x[:, 3], model = mean + spreads * spread, initial_model(task, 0, trained.path)
@@ -86,3 +88,33 @@ def test_a_sensor_that_is_stuck_since_the_parent_gets_no_task_refused_and_is_nam
     assert not is_better_unscaled(task, model, objective, batches, math.inf)
     measure_scales(model.train(), objective.loss, batches[:4])
     assert "input 3 of the layer 0 is stuck" in FleetScales(model).notes()[0]
+
+
+def sometimes(share):
+    return lambda x, spread: x + (torch.rand(len(x)) < share) * spread * (200 + 400 * torch.rand(len(x)))
+
+
+# What becomes of a column with that spread, and whether that is a new unit.
+CHANGES = {
+    "some spikes": (sometimes(0.02), False),
+    "many spikes": (sometimes(0.2), False),
+    "a storm": (lambda x, _: x.mean() + 20 * (x - x.mean()), False),
+    "a calm": (lambda x, _: x.mean() + (x - x.mean()) / 200, False),
+    "a smaller unit": (lambda x, _: 1000 * x, True),
+    "a larger unit": (lambda x, _: x / 1000, True),
+    "another zero": (lambda x, spread: x + 90 * spread, True),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_only_a_new_unit_changes_a_scale_under_the_parents_weights(trained, monkeypatch, change):
+    monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
+    (changed, is_new_unit), (usual, y) = CHANGES[change], flat_rows(2048, 0)
+    model, x = initial_model(task_of(), 0, trained.path).train(), usual.clone()
+    x[:, 0], scales = changed(x[:, 0], x[:, 0].std()), FleetScales(model)
+    readings_of(model).keeps_classes = True
+    for step, batch in enumerate(zip(x.split(32), y.split(32), strict=True)):
+        scales.before_step(step / 200)
+        nn.functional.mse_loss(model(batch[0]), batch[1]).backward()
+        scales.after_step(step / 200)
+    assert worst_r2(model.eval()(x if is_new_unit else usual), trained.model(usual).detach()) > 0.99

@@ -7,7 +7,9 @@ import pytest
 import torch
 
 from skerry.fleet.bundle import Bundle
+from skerry.formats.reporting import scorecard
 from skerry.formats.scorecard import Unjudged
+from skerry.formats.setbacks import setbacks
 from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning.parents_classes import with_made_rows
@@ -58,9 +60,12 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     next(steps := with_made_rows(judging(), bundle, parent, gradients, states))
     with pytest.raises(StopIteration) as end:
         next(steps)
-    _, made, tried, _ = end.value.value.made.sums
+    _, made, tried, *_ = end.value.value.made.sums
     assert made[2] > tried[2] / 4 and tried[3] > 0 == made[3]
     assert judged(end.value.value).trouble == trouble
+    card = scorecard(end.value.value, bundle.plan.training, ["north"])
+    assert [each.name for each in card.made] == ["2"] and bool(setbacks(card)) == bool(trouble)
+    assert not setbacks(scorecard(end.value.value.without_candidate(), bundle.plan.training, ["north"]))
 
 
 CODED = """

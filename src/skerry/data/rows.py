@@ -23,6 +23,7 @@ from skerry.data.copying import COPY_VERSION, RULES_VERSION, first_features, mak
 from skerry.data.delimited import MOST_HEAD_LINES
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
+from skerry.data.names import tell_names
 from skerry.data.old_copies import clear_old_copies, note_source
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.snapshot import FileChanged, Snapshot, wait_for_writer
@@ -111,12 +112,14 @@ def read_rows(
     except (LookupError, TypeError, ValueError) as error:
         raise BadInput(f"read_rows was given a wrong argument: {error}.") from None
     stated = list(map(str, features)) if isinstance(features, Mapping) else options.features
+    tell_names(stated, options)
     if agreement.only_meaning.get():
         columns = stated or first_features(find_files(source, options, Notes()), options)
         raise agreement.MeaningFound(agreement.Meaning.of(columns, options))
     key = _digest([COPY_VERSION, str(Path(source or "").absolute()), options.stated])
     rows = _copy_of(source, key, options, cache)
     rows.columns = list(stated or rows.columns)
+    tell_names(rows.columns, options)
     agreement.record(key, str(source), agreement.Meaning.of(rows.columns, options), stated is not None, rows.notes)
     for note in rows.notes:
         log.warning("%s: %s", source, note)

@@ -37,6 +37,7 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
         classes=worst_first(classes, RECALL),
         sites=worst_first(sites.values(), metric),
         unjudged=unjudged if few is None else replace(unjudged, classes=few, class_count=len(few), lineless=0),
+        made=sealed.made,
         sites_beside_parent=max(sealed.sites_beside_parent, sum(each.parent is not None for each in sites.values())),
         sites_behind_parent=max(sealed.sites_behind_parent, behind),
         left_out=max(0, sealed.left_out + len(sealed.classes) + len(sealed.sites) - len(classes) - len(sites)),

@@ -3,9 +3,10 @@
 import math
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from skerry.formats.lineage import Form, Inheritance
 from skerry.formats.structure import SCALES_PREFIX, Probe, Scaling, Structure
 
 
@@ -39,11 +40,17 @@ class Layout(Struct, frozen=True):
     structure: Structure | None = None  # None in a version 1 plan, and where tracing failed
     untraced: str = ""  # why tracing failed
     probe: Probe | None = None
+    form: Form | UnsetType = UNSET  # which the manifest records for the next run. Plans up to 0.8.0 have neither
+    inherited: Inheritance | UnsetType = UNSET
 
     @property
     def own_tensors(self) -> tuple[TensorSpec, ...]:
         """Those of the user's model. The others hold scales, which are averaged too, and then folded into these."""
         return tuple(tensor for tensor in self.tensors if not tensor.name.startswith(SCALES_PREFIX))
+
+    @property
+    def inheritance(self) -> Inheritance:
+        return self.inherited or Inheritance()
 
     @property
     def scalings(self) -> tuple[Scaling, ...]:

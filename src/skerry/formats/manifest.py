@@ -4,12 +4,15 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
+import numpy as np
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
+from skerry.formats.class_shares import MOST_EXACT, decode_shares
+from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.traces import OwnScores
@@ -117,6 +120,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
     scorecard: Scorecard | None = None
     refused: Correction | None = None  # it may be the better model, so the sites keep it for `fetch`
     is_unjudged: bool = False  # the average is final for lack of scores or of a rival, and not since it won
+    form: Form = Form()
+    taught: Taught = Taught()
+    unlike_parent: str = ""  # why the run's initial weights were not scored as the parent
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -184,7 +190,25 @@ def average_manifest(
         corrections=tuple(each for each, _ in Counter(r.correction for r in records if r.correction).most_common()),
         excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
         absent=traced if traced and plan.version >= MANIFEST_VERSION else None,
+        unlike_parent=plan.layout.inheritance.unlike,
+        form=plan.layout.form or Form(),
+        taught=Taught() if plan.layout.form is UNSET else _taught(plan, records),
     ).sealed()
+
+
+def _taught(plan: Plan, records: Sequence[Record]) -> Taught:
+    """A class that stays scarce, or fades over many months, is held against its best one."""
+    if plan.training.loss == "quantities":
+        return Taught()
+    rows = sum(
+        (each.weight * decode_shares(each.classes, MOST_EXACT) for each in records if each.classes),
+        np.zeros(MOST_EXACT),
+    )
+    shares, before = rows / max(1, total_weight(records)), plan.layout.inheritance.taught
+    for ours, theirs in ((shares, before.shares), (rows, before.rows)):
+        ours[: len(theirs)] = np.maximum(ours[: len(theirs)], theirs)
+    count = len(np.trim_zeros(rows, "b"))
+    return Taught(tuple(float(f"{each:.2g}") for each in shares[:count]), tuple(map(round, rows[:count].tolist())))
 
 
 def final_manifest(

@@ -107,6 +107,9 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
     uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
     without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
+    made: tuple[
+        Line, ...
+    ] = ()  # classes with too few rows to judge, on rows that were made until the parent finds them
 
     def label(self, name: str) -> str:
         """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""
@@ -130,7 +133,14 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
         classes, sites = kept(self.classes), kept(self.sites)
         left_out = self.left_out + len(self.classes) + len(self.sites) - len(classes) - len(sites)
-        return replace(self, classes=classes, sites=sites, unjudged=self.unjudged.first(most), left_out=left_out)
+        return replace(
+            self,
+            classes=classes,
+            sites=sites,
+            unjudged=self.unjudged.first(most),
+            made=self.made[:most],
+            left_out=left_out,
+        )
 
     def packed(self, most_bytes: int) -> bytes:
         """For the seal, which every vote carries."""

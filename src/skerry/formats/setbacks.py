@@ -9,6 +9,7 @@ from skerry.formats.tally import CLEARLY
 
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
 CLASS_POINTS = 5.0  # likewise, in the recall of one class
+LEAST_MADE = 50.0  # percent of the rows that were made for a class. A model that finds fewer has lost it
 SITE_POINTS = 0.5  # and in the R² of one site
 CHANCE = 0.01  # that a model within those bounds is failed for any of its classes, and likewise for its sites
 
@@ -23,6 +24,11 @@ def setbacks(card: Scorecard) -> list[str]:
         for each in classes[:FEW]
     ]
     found += [f"so is that of {len(classes) - FEW:,} more classes"] * (len(classes) > FEW)
+    found += [
+        f"it finds class {card.label(each.name)} in {each.final:.0f}% of {each.rows:,} rows made from the parent"
+        for each in card.made[:FEW]
+        if (each.final or 0) < LEAST_MADE
+    ]
     if behind := _sites_behind(card):
         found.append(f"its {card.site_metric.words} is worse at {behind:,} of {card.sites_beside_parent:,} sites")
     if card.without_suspects and not found:

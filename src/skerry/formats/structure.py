@@ -45,6 +45,7 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     learned: tuple[tuple[int, int], ...] = ()  # spans of features that other layers write, which stay as they are
     fixed: bool = False  # in a plan of version 2: the scales are the parent run's, and never move
     given: tuple[tuple[float, ...], ...] = ()  # the means and spreads in which a parent's weights are expressed
+    new: tuple[int, ...] = ()  # the columns that the parent never read
 
 
 class Structure(Struct, frozen=True):

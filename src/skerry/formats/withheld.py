@@ -20,6 +20,7 @@ from skerry.formats.score import Metric, headline
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
+LEARNED = 0.1  # of the rows that were moved towards a class. If fewer get there, the parent does not know it
 
 Lack = Literal["withheld", "heldout", "task", "guesses", "metric", "finite"]
 UNREAD = "withheld", "heldout", "task"  # another try may mend these
@@ -223,7 +224,8 @@ class Withheld(Struct, frozen=True, array_like=True):
         if parent and (pairs := self.parent_to_average):
             parent = replace(parent, excess=pairs.excess, changes=pairs.changes, own_excess=pairs.own_excess)
         sites = tuple(each.without_candidate() for each in self.by_site)
-        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote())
+        made = self.made and Tally("classes", [[0] * len(self.made.sums[0]), *self.made.sums[1:]])
+        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), made=made)
         return replace(nested, final=average, average=average, parent=parent, by_site=sites, lead=Paired())
 
     def headline(self, chosen: Metric | None) -> Metric:

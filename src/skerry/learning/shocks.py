@@ -5,7 +5,7 @@ batches would then move nothing. The rows stay as they are, and no other batch i
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -19,10 +19,12 @@ FIRST_LIMIT, GROWTH = 1.0, 1.02  # until there is one. It grows with each step, 
 class Shocks:
     def __init__(self) -> None:
         self.is_due = False  # the current batch holds a far value, or one whose gradient it adds to
+        self.has_met_far: Callable[[], bool] = lambda: False  # a layer may find one that the batch did not show
         self._lengths = deque[float](maxlen=REMEMBERED_STEPS)
         self._first_limit = 0.0  # until a batch is due, so that sound sites pay nothing
 
     def before_step(self, parameters: Iterable[Tensor]) -> None:
+        self.is_due |= self.has_met_far()
         if not (self.is_due or self._first_limit):
             return
         gradients = [each.grad for each in parameters if each.grad is not None]

@@ -22,9 +22,11 @@ from torch.utils.data import TensorDataset
 from skerry.data import agreement
 from skerry.data.batches import Data, Rows, as_data, shuffled, unguarded
 from skerry.data.devices import on_host, tolerated
+from skerry.data.names import names_into
 from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
+from skerry.formats.lineage import Names
 from skerry.formats.plan import Kind
 from skerry.tasks.conversion import within_standardized
 from skerry.tasks.failures import blamed
@@ -71,6 +73,8 @@ class Task:
         self.project: Callable[[nn.Module], object] | None = self._hook("project")
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.has_metric = False  # whether the fleet file names one
+        self.names: list[Names] = []  # of the tables that it has asked `read_rows` for so far
+        self.shapes: list[tuple[int, ...]] = []  # of a row's parts, once it has returned arrays
         self.targets = Targets(self.build_model, self.loss)
         self._types = BatchTypes(self._trial)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
@@ -125,12 +129,13 @@ class Task:
         return self.targets.cut(self._data(doing, function, *arguments), f"{self.name}: {doing}")
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
-        with self.blamed(doing):
+        with self.blamed(doing), names_into(self.names):
             data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
         plain = unguarded(data)
         if not (isinstance(plain, Rows) or type(plain) is TensorDataset):
             return data
         given = (plain.features, plain.labels) if isinstance(plain, Rows) else plain.tensors
+        self.shapes = self.shapes or [tuple(each.shape[1:]) for each in given]
         with self.blamed(doing):
             arrays = self._narrowed(given, data) if torch.float64 in types_in(given) else list(given)
         labels = arrays[-1]

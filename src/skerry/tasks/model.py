@@ -4,7 +4,7 @@ import copy
 import logging
 import random
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -20,25 +20,35 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from skerry.data.batches import Data, for_model, shuffled
+from skerry.data.devices import tolerated
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.lineage import Form, Names
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
 from skerry.tasks.data_check import check_fleets_rows
+from skerry.tasks.lineage.fingerprint import Inputs, fingerprint_of, made_up_state
+from skerry.tasks.lineage.inheritance import Heir, check_columns
+from skerry.tasks.lineage.parent import Parent, new_columns
+from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
-from skerry.tasks.parent import Parent
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference
+from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales, fold, unfold
 from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
 MEASURED_BATCHES = 32
+UNLIKE = (
+    "init_from: this run does not surely start as its parent: %s. "
+    "It will not be compared with the parent, and may lose a class that has no rows."
+)
 
 log = logging.getLogger(__name__)
 _seeding = threading.Lock()  # the generators that `build_model` may draw on belong to the whole process
@@ -57,11 +67,19 @@ def initial_model(
     layout = traced(layout_of(model), model, task.loss, [partial(_first_batch, source) for source in sources])
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize else layout.unscaled
+    if parent:
+        heir = Heir(
+            parent, twin, partial(load_state, twin), Inputs.of(twin, layout.probe), partial(_any_batch, task, sources)
+        )
+        layout = replace(layout, inherited=heir.inheritance())
     given = parent.scales_for(layout) if parent else {}
+    if parent and parent.scales and layout.inheritance.added and not heir.is_by_names:
+        check_columns(parent, layout, _measured(task, model, layout, sources))
     if given and parent and not parent.scales:  # it was saved again, or trained elsewhere
         loaded, measured = {each.weights[0][0] for each in layout.scalings}, _measured(task, model, layout, sources)
         given = {name: measured[name] for name in given.keys() & measured.keys()}
     scalings = (replace(each, given=given.get(each.name, ())) for each in layout.scalings)
+    scalings = (replace(each, new=new_columns(layout, each)) for each in scalings)
     layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
     state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
@@ -124,7 +142,19 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
             raise BadInput(f"{init_from or task.name}: the initial {name} holds NaN. Start from finite weights.")
     if (parent := parent_of(task.build_model(), init_from) if init_from else None) and parent.changes:
         log.warning("%s", parent.changes)
-    return layout, state_digest(layout, state), parent.name if parent else None
+    if unlike := layout.inheritance.unlike:
+        log.warning(UNLIKE, unlike)
+    return replace(layout, form=_form(task, layout)), state_digest(layout, state), parent.name if parent else None
+
+
+def _form(task: Task, layout: Layout) -> Form:
+    names = next(iter(task.names), None)
+    with tolerated(), random_state_kept():  # the next run then says what it could not check
+        if inputs := Inputs.of(model := build_seeded(task, 0), layout.probe):
+            load_state(model, made_up_state(state_of(model)))
+            shapes = task.shapes or [*map(row_shape, task.names[:1])]
+            return Form(names, fingerprint_of(model, inputs.shaped(model, shapes)))
+    return Form(names)
 
 
 def layout_of(model: nn.Module) -> Layout:
@@ -233,6 +263,15 @@ def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Ca
                     scaler.adopt(scaler.fitting)
                 return {each.scaling.name: tuple(map(tuple, each.values.tolist())) for each in scalers_of(trial)}
     return {}
+
+
+def _any_batch(task: Task, sources: Sequence[Callable[[], Data | None]]) -> tuple[object, Names | None]:
+    """None where no rows can be read. The task may have told its names all the same."""
+    batch = None
+    for read in reversed(sources):
+        with tolerated(), random_state_kept():
+            batch = _first_batch(read) if batch is None else batch
+    return batch, next(iter(task.names), None)
 
 
 def _first_batch(read: Callable[[], Data | None]) -> object:

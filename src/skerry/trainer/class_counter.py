@@ -4,15 +4,14 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor
 
 from skerry.data.batches import IGNORED
-from skerry.data.nested import leaves
 from skerry.formats.class_shares import MOST_CLASSES, PLACES, encode_shares
+from skerry.learning.retention.odds import labels_in
 
 
 class ClassCounter:
-    """It takes a batch's last tensor for the labels. The seal looks at the counts only if they are such."""
+    """Unnamed labels are taken to be the last tensor. The seal looks at the counts only if they are such."""
 
     def __init__(self) -> None:
         self._counts, self._labels = np.zeros(PLACES), 0
@@ -24,10 +23,8 @@ class ClassCounter:
 
     def see(self, batch: Any, *, has_flags: bool = False) -> None:
         """Integers are classes, unless the task `has_flags`."""
-        tensors = [] if self._are_quantities else [each for each in leaves(batch) if isinstance(each, Tensor)]
-        if len(tensors) < 2 or (last := tensors[-1]).layout != torch.strided or last.is_nested or last.is_complex():
-            return
-        if not (last.ndim and last.numel()):
+        last = None if self._are_quantities else labels_in(batch)
+        if last is None or last.is_nested or last.is_complex() or not last.numel():
             return
         labels = last.detach().reshape(len(last), -1).float().nan_to_num().cpu().numpy()
         may_be_flags = has_flags or last.is_floating_point() or last.dtype == torch.bool

@@ -37,6 +37,7 @@ class Intake:
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
         self._is_loop = True
+        trainee.shocks.has_met_far = lambda: self._is_loop and readings_of(trainee.model).is_far
 
     @cached_property
     def _far(self) -> FarTargets:
@@ -70,7 +71,8 @@ class Intake:
                     self._sample = None
                     self._check_compared_targets()
                     self._check_loop(sample)
-            self._trainee.classes.see(batch, has_flags=self._objective.kind == "flags")
+            rows = batch if self._is_loop or isinstance(batch, Exception) else batch[1]
+            self._trainee.classes.see(rows, has_flags=self._objective.kind == "flags")
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield batch
 

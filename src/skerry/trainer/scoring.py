@@ -32,6 +32,7 @@ from skerry.tasks.scoring import Scores, checked_headline, score
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
+from skerry.tensors.state import State
 from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.validation.split import Withholding
@@ -78,6 +79,12 @@ def withholding_of(bundle: Bundle) -> Withholding:
         has_trained_parent=has_trained_parent,
         checks_copies=True,
     )
+
+
+def parents_state(bundle: Bundle) -> dict[str, State]:
+    """Empty unless the run's initial weights compute what a parent did."""
+    is_parent = bundle.plan.parent and not bundle.plan.layout.inheritance.unlike
+    return {"parent": initial_weights(bundle)} if is_parent else {}
 
 
 def scores_parent(bundle: Bundle) -> bool:
@@ -139,12 +146,15 @@ def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
 
 
 def _judged(bundle: Bundle, task: Task, manifest: Manifest, *, withholds: bool) -> dict[str, bytes]:
-    plan, site, model = bundle.plan, site_info(bundle), convert(_as_trained(bundle, task), bundle.plan.layout.plain)
+    plan, site = bundle.plan, site_info(bundle)
+    model = convert(
+        _as_trained(bundle, task), msgspec.structs.replace(plan.layout.plain, inherited=plan.layout.inherited)
+    )
     shipped = "final" if manifest.corrections and manifest.average_digest else "average"
     states = {
         name: read_state(path) for name, path in {"average": bundle.average_path, shipped: bundle.final_path}.items()
     }
-    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if plan.parent else {}
+    states |= {name: fold(plan.layout, state)[0] for name, state in parents_state(bundle).items()}
     data, withholding = task.site_data(site), withholding_of(bundle) if withholds else None
     gradients = TaskGradients(task, model, data, site, withholding=withholding)
     judging = Judging(

@@ -1,5 +1,6 @@
 """From what each model made of a site's rows to the sums that leave the site."""
 
+import dataclasses
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -45,9 +46,12 @@ class Summing:
     shares: Tensor | None = None  # each row's weight, with a mean of 1. Rare classes may have been drawn more often
     repeats: float = 1.0  # how often a row is among them, on average. A repeat is no more evidence
     goes_by_loss: bool = False  # a sum of errors would not rise and fall with the headline
+    outputs: tuple[int, int] | None = None  # how many the parent and the others have, if some are new
 
     def sums(self, tried: Mapping[str, Trial]) -> Withheld:
         """`tried` has the "average", and may have a "final" and a "parent"."""
+        if self.outputs and "parent" in tried and self.kind != "classes":
+            return self._with_new_outputs(tried, *self.outputs)
         weight, tried = self.weight, {"final": tried["average"], **tried}
         has_loss = math.isfinite(tried["average"].loss)
         has_own = all(tried[name].own and math.isfinite(tried[name].own[0]) for name in ("average", "final"))
@@ -87,6 +91,18 @@ class Summing:
         by_loss = has_loss and (self.goes_by_loss or (self.chosen or sums.headline(None)).name not in OF_ERRORS)
         lead = (parts if by_loss else errors).excess("average", "final", weight)
         return replace(sums, lead=lead, by_site=(self._site_error(sums, guessed.errors if guessed else parts),))
+
+    def _with_new_outputs(self, tried: Mapping[str, Trial], old: int, width: int) -> Withheld:
+        """The parent is compared only on the targets or flags that it has. No loss or own metric can be split so."""
+
+        def of_old(batch: Prediction) -> Prediction:
+            is_new = torch.arange(batch.targets.shape[1]) % width >= old
+            return batch._replace(targets=batch.targets.masked_fill(is_new, math.nan))
+
+        summing = dataclasses.replace(self, outputs=None)
+        sums = summing.sums({name: each for name, each in tried.items() if name != "parent"})
+        some = summing.sums({name: Trial(math.nan, [], [*map(of_old, each.guesses)]) for name, each in tried.items()})
+        return replace(sums, with_parent=some.beside_parent)
 
     def _own_excess(self, theirs: Sequence[float], ours: Sequence[float]) -> Paired:
         """The parts show how sure the difference is."""

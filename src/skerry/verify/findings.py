@@ -15,6 +15,7 @@ from skerry.verify.wording import describe_unjudged, some_names
 
 CHANCE = 0.05  # that any line of one kind is listed, for a model that is no worse in any
 LEAST_SHARE = 0.01  # of a score, by which it must have changed
+NOT_BESIDE = "beside the parent, which may have trained on all of the rows that judge, or is not quite this model"
 
 Rival = Literal["parent", "average"]
 
@@ -93,9 +94,9 @@ def not_judged(card: Scorecard | None, *, has_parent: bool, most: int | None = F
     few, has_counts = {*card.unjudged.classes}, any(each.low is not None for each in card.classes)
     judged = [each for each in card.classes if each.name not in few]
     if has_parent and (names := classes(each for each in judged if each.parent is None)):
-        yield f"class {names} beside the parent, which may have trained on all of the rows that judge"
+        yield f"class {names} {NOT_BESIDE}"
     if has_parent and (names := some_names([each.name for each in card.sites if each.parent is None], most)):
-        yield f"{names} beside the parent, which may have trained on all of the rows that judge"
+        yield f"{names} {NOT_BESIDE}"
     if card.uncounted:
         why = "from which `fetch` got no counts: it may have been silent, still scoring, or short of bytes"
         yield f"the classes at {some_names(card.uncounted, most)}, {why}"

@@ -21,6 +21,7 @@ from skerry.verify.wording import (
 )
 
 RUINED_R2 = -100.0  # twice the squared error of a constant
+UNLIKE = "no site could score the parent, since the model has changed: {}"
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
@@ -47,7 +48,8 @@ def use_checks(
     constant = on_withheld if is_decisive else on_heldout or on_withheld
     checks = [constant or unchecked(USE, "constant", _why_not(withheld))]
     if manifest.parent or (withheld and withheld.trails_parent is not None):
-        checks.append(_parent(manifest.parent, withheld, card, sealed))
+        unlike = manifest.unlike_parent and unchecked(USE, "parent", UNLIKE.format(manifest.unlike_parent))
+        checks.append(unlike or _parent(manifest.parent, withheld, card, sealed))
     if manifest.is_unjudged:
         checks.append(judged(USE, "aligned", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
@@ -88,7 +90,10 @@ def _parent(
         return unchecked(USE, "parent", _why_not(withheld))
     if card:
         unseen = dict.fromkeys([*card.unjudged.classes, *(each.name for each in card.classes if each.parent is None)])
-        line += f"; compared at {card.sites_beside_parent:,} sites"
+        line += f"; compared at {card.sites_beside_parent:,} sites" if card.sites_beside_parent else ", on its outputs"
+        made = {each.name: f"{card.label(each.name)} ({each.final:.0f}% found)" for each in card.made}
+        line += f". Only made rows have checked class {list_names([*made.values()], FEW)}" * bool(made)
+        unseen = {name: None for name in unseen if name not in made}
         line += f". Nothing is known of class {list_names([*map(card.label, unseen)], FEW)}" * bool(unseen)
     return judged(USE, "parent", [], line)
 

@@ -33,7 +33,7 @@ from skerry.learning.masks import Norm
 from skerry.tasks.conversion import in_spreads, spreads_of
 from skerry.tasks.counting import share_that_counts
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.model import load_state
+from skerry.tasks.model import layout_of, load_state
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
 from skerry.tasks.undo import random_state_kept, seed_random_state
@@ -298,6 +298,7 @@ class Judging:
         )  # each target counts equally
         site = self.site.index if self.index is None else self.index
         summing = partial(Summing, site, self.rows, kind=objective.kind, chosen=chosen, goes_by_loss=is_uneven)
+        summing = partial(summing, outputs=layout_of(self.model).inheritance.outputs)
         sums = none
         named: dict[Lack, JudgedRows] = {"withheld": withheld, "heldout": heldout}
         for lack, rows in named.items():

@@ -28,6 +28,7 @@ def made_tally(
     model: nn.Module, states: Mapping[str, State], batch: Any, real: Inputs, classes: Sequence[int], seed: int
 ) -> Tally | None:
     """For each class: how many more made rows the final model finds than the average, of how many, from how many tries.
+    Last, how many the average finds.
 
     `real` is what the model is called with for the `batch`. `model` is given away. None if no rows can be made.
     """
@@ -36,7 +37,7 @@ def made_tally(
     if not (reading := reading_of(outputs := model(*args, **kwargs), batch, real.call)):
         return None
     twin, random = Twin(model, model), torch.Generator().manual_seed(seed)
-    sums, end_s = np.zeros((3, reading.classes), np.int64), time.monotonic() + LONGEST_S
+    sums, end_s = np.zeros((4, reading.classes), np.int64), time.monotonic() + LONGEST_S
 
     @torch.no_grad()
     def finds(name: str, rows: Inputs, wanted: Tensor) -> Tensor:
@@ -53,7 +54,7 @@ def made_tally(
         final, average, parent = (finds(name, made.rows, wanted) for name in ("final", "average", "parent"))
         found = (wanted[final & parent], wanted[average & parent], wanted[parent], wanted)
         ours, theirs, *others = (each.bincount(minlength=reading.classes).numpy() for each in found)
-        sums += [ours - theirs, *others]
+        sums += [ours - theirs, *others, theirs]
         if time.monotonic() > end_s:
             break
     return Tally("classes", [[*row] for row in sums.tolist()])

@@ -5,7 +5,7 @@ model calls `see` and `add_gradient`, which do nothing unless the model was give
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -16,10 +16,13 @@ from torch import Tensor, nn
 from skerry.data.batches import for_model
 from skerry.data.devices import is_device_error
 from skerry.data.nested import leaves, with_leaves
+from skerry.errors import BadInput
+from skerry.formats.lineage import Inheritance
 from skerry.learning.retention.census import Census
 from skerry.learning.retention.matching import Losses, Matching
 from skerry.learning.retention.odds import labels_in, reading_of
 from skerry.learning.retention.twin import Call, Inputs, Twin
+from skerry.tasks.conversion import converted_for, readings_of
 from skerry.tasks.undo import random_state_kept
 
 WEIGHT, PASS_WEIGHT = 0.14, 0.07  # of one scarce class's odds against cross-entropy, in a step and in a pass
@@ -28,7 +31,8 @@ LONGEST, TYPICAL_STEPS = 0.75, 200  # in typical gradients of the task. A longer
 FIRST_STEPS = 200  # over which that bound grows from 0. The task's gradient is then long, with all that is new
 DEFENCE = 3.0  # more of those, where the task's whole gradient is a push against a scarce class
 IN_PASSES = 4.0  # times the whole added gradient. At 1 the passes lose absent flags: journal/forgetting.md
-MOST_ERRORS_IN_A_ROW = 8
+MOST_ERRORS_IN_A_ROW, RETRY_EVERY = 8, 64  # after so many it says so, and tries only one batch of so many
+NO_LABELS = 'no tensor of a batch fits the outputs as their labels. Put them last, or in a dict with the key "labels"'
 
 Batch = TypeVar("Batch")
 
@@ -37,7 +41,8 @@ _KEEPER = "_skerry_keeper"  # an attribute of the model
 
 def keep(model: nn.Module, parent: Callable[[], nn.Module], rows: int, sites: int, seed: int = 0) -> "Keeper":
     """Before the mixer is built. `parent` builds a model like this one, with the run's initial weights."""
-    keeper = vars(model)[_KEEPER] = Keeper(model, parent, Census(rows, sites), seed)
+    inherited = layout.inheritance if (layout := converted_for(model)) else Inheritance()
+    keeper = vars(model)[_KEEPER] = Keeper(model, parent, Census(rows, sites, inherited.taught), seed, inherited)
     model.register_forward_pre_hook(_note_call, with_kwargs=True, prepend=True)
     return keeper
 
@@ -53,7 +58,7 @@ def census_of(model: nn.Module) -> Census | None:
 def see(model: nn.Module, batch: Batch) -> Batch:
     """Each batch that trains, before it does, and never one that is withheld. Returns it."""
     if (keeper := vars(model).get(_KEEPER)) and not keeper.is_off:
-        keeper.batch, keeper.call = batch, None
+        keeper.given, keeper.whole, keeper.call = batch, with_leaves(batch, leaves(batch)), None
     return batch
 
 
@@ -62,7 +67,7 @@ def add_gradient(model: nn.Module, *, is_step: bool = False) -> None:
 
     That of a site's own step is bounded. A pass adds up many, so their noise does no harm, and a bound would.
     """
-    if (keeper := vars(model).get(_KEEPER)) and keeper.batch is not None:
+    if (keeper := vars(model).get(_KEEPER)) and keeper.given is not None:
         keeper.add_gradient(is_step)
 
 
@@ -86,29 +91,40 @@ def _copied(leaf: object, model: nn.Module) -> object:
 
 @dataclass(eq=False)
 class Keeper:
-    """`on_error` hears why it has given up."""
+    """`on_error` hears why it keeps failing."""
 
     model: nn.Module
     parent: Callable[[], nn.Module]
     census: Census
     seed: int
+    inherited: Inheritance
     on_error: Callable[[Exception], None] = lambda _: None
-    batch: Any = None
+    given: Any = None  # the very batch that the loop or the loss has
+    whole: Any = None  # and all that it held at first
     call: Call | None = None
     is_off: bool = False  # as it is for quantities
 
     def __post_init__(self) -> None:
         self._matching: Matching | None = None
+        self._twin: Twin | None = None
         self._errors_in_a_row = self._steps = 0
         self._mean_square = (
             0.0  # of the length of the task's gradient, which a rare fault raises as it shakes the model
         )
+        self._is_due = True
         self._errors = np.zeros(2)
         self._sizes = np.zeros(2)  # of recent gradients: the task's or the loop's, and those of cross-entropy
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
         """A copy of the model, such as a loop's running average, has no keeper."""
         return type(None), ()
+
+    @property
+    def batch(self) -> Any:
+        """As the loop or the loss has changed it, but with whatever they have popped from it."""
+        if isinstance(self.given, Mapping):
+            return {**self.whole, **self.given}
+        return self.given if len([*leaves(self.given)]) == len([*leaves(self.whole)]) else self.whole
 
     def state_dict(self) -> dict[str, Any]:
         return self.census.state_dict() | {"steps": self._steps, "mean_square": self._mean_square}
@@ -120,7 +136,10 @@ class Keeper:
     def add_gradient(self, is_step: bool) -> None:
         if not (trained := [each for each in self.model.parameters() if each.grad is not None]):
             return
-        batch, call, self.batch = self.batch, self.call, None
+        batch, call, self.given, self.whole = self.batch, self.call, None, None
+        if self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW and self._errors_in_a_row % RETRY_EVERY:
+            self._errors_in_a_row += 1
+            return
         try:
             # Whatever watches a loop's own functions must not take these for its loss.
             with torch.enable_grad(), torch.compiler.set_stance("force_eager"), torch._C.DisableTorchFunction():
@@ -132,37 +151,48 @@ class Keeper:
                 raise
             self._errors_in_a_row += 1
             if self._errors_in_a_row == MOST_ERRORS_IN_A_ROW:
-                self.is_off, self._matching = True, None
                 self.on_error(error)
 
     def _losses(self, batch: Any, call: Call | None, weight: float) -> Losses | None:
         if (labels := labels_in(batch)) is None:
-            self.is_off = self._matching is None
+            if self._matching is None or self.inherited.has_classes:
+                self._take_for_quantities()
             return None
         rows = Inputs(call or (for_model(batch[:-1], self.model), {}), len(labels))
         if self._matching is None and len(labels) > 1:
             with random_state_kept(), torch._C._EnableTorchFunction():  # by which its check turns dropout off
-                twin = Twin(self.parent(), self.model)
-            reading = reading_of(twin.child(rows, 0), batch, rows.call)
-            self._matching = Matching(twin, reading, self.census, self.seed) if reading else None
-            self.is_off = reading is None
+                self._twin = twin = self._twin or Twin(self.parent(), self.model)
+            if not (reading := reading_of(twin.child(rows, 0), batch, rows.call)):
+                self._take_for_quantities()
+                return None
+            self._matching = Matching(twin, reading, self.census, self.seed, self.inherited)
+            readings_of(self.model).keeps_classes = True
         if self._matching and (truths := self._matching.reading.truths(labels)) is not None:
             return self._matching.losses(rows, labels, truths, weight)
-        self.is_off, self._matching = self.is_off or bool(self._matching), None
+        if self._matching:
+            self._take_for_quantities()
         return None
+
+    def _take_for_quantities(self) -> None:
+        """Unless the parent is known to have classes. Then it is this batch that is odd."""
+        if self.inherited.has_classes:
+            raise BadInput(NO_LABELS)
+        self.is_off, self._matching, self._twin = True, None, None
+        readings_of(self.model).keeps_classes = False
 
     def _add(self, losses: Losses, weights: Sequence[Tensor], is_step: bool) -> None:
         own = _length(each.grad for each in weights)
-        if self._steps % MEASURE_EVERY == 0 or not self._sizes.all():
+        self._is_due |= self._steps % MEASURE_EVERY == 0 or not self._sizes.all()
+        if self._is_due and not readings_of(self.model).is_far:  # or else its gradient may have been clipped
+            self._is_due = False
             plain = torch.autograd.grad(losses.plain(), weights, retain_graph=True, allow_unused=True)
             sizes = np.array([own, _length(plain)])
             self._sizes = SIZE_MEMORY * self._sizes + sizes if np.isfinite(sizes).all() else self._sizes
         self._steps += 1
         if math.isfinite(own):
             self._mean_square += (own**2 - self._mean_square) / min(self._steps, TYPICAL_STEPS)
-        if not self._sizes.all():
-            return
-        added = torch.autograd.grad(losses.keeping * (self._sizes[0] / self._sizes[1]), weights, allow_unused=True)
+        size = self._sizes[0] / self._sizes[1] if self._sizes.all() else 1.0
+        added = torch.autograd.grad(losses.keeping * size, weights, allow_unused=True)
         if not 0 < (length := _length(added)) < math.inf:
             return
         self._errors += (losses.errors.cpu().numpy() - self._errors) / TYPICAL_STEPS

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
+from skerry.formats.lineage import Inheritance
 from skerry.learning.retention.census import Census
 from skerry.learning.retention.made_rows import ARRIVED, Stock
 from skerry.learning.retention.odds import Reading
@@ -21,7 +22,6 @@ SURE = 3.0  # in log odds: a real row that the parent mistakes so surely is one 
 LEAST_RECALL = 0.25  # of the parent, in a class that it has learned
 ROUNDING = 1e-3  # of a smoothed label, once it has been mixed
 MOST_ROWS = 32  # of a batch
-LOOK_EVERY = 8  # batches, at what the parent expects, while no class is scarce
 
 
 class Losses(NamedTuple):
@@ -31,9 +31,10 @@ class Losses(NamedTuple):
 
 
 class Matching:
-    def __init__(self, twin: Twin, reading: Reading, census: Census, seed: int) -> None:
+    def __init__(self, twin: Twin, reading: Reading, census: Census, seed: int, inherited: Inheritance) -> None:
         self.reading, self._twin, self._census = reading, twin, census
-        self._stock, self._batches = Stock(twin, reading, seed), 0
+        self._stock, self._has_classes = Stock(twin, reading, seed), inherited.has_classes
+        self._is_old = np.arange(reading.classes) < (inherited.outputs or [reading.classes])[0]
         self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
         self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over that recall
 
@@ -42,20 +43,15 @@ class Matching:
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
         census.count(_summed(marks), truths.shape[0] * truths.shape[1])
-        is_kept = census.scarce & self._stock.may_be_known
-        self._batches += 1
-        if not is_kept.any() and self._batches % LOOK_EVERY:
+        if not (is_kept := census.scarce & self._stock.may_be_known & self._is_old).any():
             return None
         real, truths = rows[torch.arange(min(MOST_ROWS, rows.count))], truths[:MOST_ROWS]
         twin.follow_scales()
         with torch.no_grad():
             logits = reading.logits(twin.parent(real))
-        if not reading.is_decided(logits):
+        if not (self._has_classes or reading.is_decided(logits)):
             return None
-        known, stands_for = reading.odds(logits), rows.count / real.count * (1 if is_kept.any() else LOOK_EVERY)
-        census.expect(stands_for * _summed(known.sigmoid() - marks[:MOST_ROWS]))
-        if not is_kept.any():
-            return None
+        known = reading.odds(logits)
         self._stock.take(real, reading.is_right(known, truths))
         return self._losses(real, truths, known, is_kept, weight / is_kept.sum() ** 0.5)
 

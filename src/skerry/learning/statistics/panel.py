@@ -67,7 +67,7 @@ def summed_up(measured: Mapping[str, tuple[Measures, Moments]]) -> tuple[dict[st
     """A profile's `parts` and `far`, from each part's measures and the moments that it would scale by."""
     parts, far = {name: packed(each.usual) for name, (each, _) in measured.items()}, {}
     for name, (each, fitting) in measured.items():
-        if parts[name] and each.far_share.any():
+        if parts[name] and (each.far_share.any() or not np.array_equal(fitting.variance, each.roomy.variance)):
             far[name] = _floats([fitting.mean, fitting.spread, each.real.spread])
     return parts, far
 

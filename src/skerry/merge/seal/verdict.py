@@ -38,7 +38,7 @@ from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.setbacks import CLASS_POINTS
 from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.traces import OwnScores
-from skerry.formats.withheld import Paired, Withheld
+from skerry.formats.withheld import LEARNED, Paired, Withheld
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
@@ -51,7 +51,7 @@ DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: 
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
 LACKING = 0.25  # of a class's share of other rows, under which a few rows do not stand for it
-LEARNED = 0.1  # of the rows that were moved towards a class. If fewer get there, the parent does not know it
+
 LONE_SITES = 4  # among no more, each may be alone in what it knows
 USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
@@ -286,7 +286,9 @@ def _parents_margin(
         is_known |= decode_shares(site.classes, len(is_known), surely=bool(sums.made)) > 0
     share, is_unchecked = 0.0, ~is_known
     if sums.made:
-        more, made, tried, taught = np.pad(sums.made.sums, [(0, 0), (0, len(is_known))])[:, np.flatnonzero(~is_known)]
+        more, made, tried, taught = np.pad(sums.made.sums[:4], [(0, 0), (0, len(is_known))])[
+            :, np.flatnonzero(~is_known)
+        ]
         is_learned = made > LEARNED * tried
         lost = (-more[is_learned] / made[is_learned]).clip(0)
         falls = (lost - CLEARLY * np.sqrt(lost * (1 - lost) / made[is_learned]) - CLASS_POINTS / 100).clip(0)

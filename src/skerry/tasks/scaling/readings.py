@@ -33,6 +33,7 @@ class Readings:
         self.columns: dict[int, Columns] = {}
         self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
         self.measuring = False
+        self.keeps_classes = False  # the model holds on to its parent's, so it must go on reading as that did
         self.is_far = False  # the last batch that it saw has a far value
         for batch in batches:
             self._measure(batch)

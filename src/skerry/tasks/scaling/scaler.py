@@ -16,9 +16,9 @@ from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.scaling.standardized import Units
 from skerry.tasks.scaling.targets import Nesting, Output
+from skerry.tasks.scaling.units import LEARNED_WIDER, are_stale, in_parents_units
 from skerry.tensors.scales import is_identity, shrinking
 
-STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column is in other units than its parent knew
 DEAD = 16.0  # of its parent's spreads: no layer trains beside a constant column that is further out
 COARSEST_STEP = 0.25  # of a spread, between the neighbouring values of a type
 WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then holds no quantities
@@ -84,10 +84,9 @@ class Scaler:
             scales = np.stack([np.zeros_like(scales[0]), np.hypot(*scales)])
         if self.scaling.given:
             given = np.array(self.scaling.given)
-            is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
-            is_stale = (moments.spread > 0) & (is_wider | (STALE_NARROWER * scales[1] < given[1]))
-            scales = np.where(is_stale, scales, given)
-            self.stuck = (
+            is_new = np.isin(np.arange(self.scaling.size), self.scaling.new)
+            scales = np.where(is_new | ((moments.spread > 0) & are_stale(scales, given)), scales, given)
+            self.stuck = ~is_new & (
                 (moments.mass > 0) & (moments.spread == 0) & (np.abs(moments.mean - given[0]) > DEAD * given[1])
             )
             scales[0] = np.where(self.stuck, moments.mean, scales[0])
@@ -113,6 +112,22 @@ class Scaler:
 
 
 class InputScaler(Scaler):
+    @property
+    def _is_kept(self) -> bool:
+        return bool(self.scaling.given) and self._readings.keeps_classes
+
+    @property
+    def fitting(self) -> Moments:
+        """A column that is still in its parent's unit keeps the scale that the weights were trained for."""
+        roomy = self.meter.measures.roomy
+        if not (self._is_kept and len(rows := self.meter.sample.rows)):
+            return roomy
+        given = np.array(self.scaling.given)
+        keeps = (roomy.spread > 0) & are_stale(roomy.scales(), given)
+        keeps[[*self.scaling.new]] = False
+        keeps[keeps] = in_parents_units(rows[:, keeps], roomy.mean[keeps], roomy.spread[keeps], given[:, keeps])
+        return Moments(roomy.mass, given[0], given[1] ** 2).where(keeps, roomy) if keeps.any() else roomy
+
     def attach(self, module: nn.Module, nesting: Nesting) -> None:
         module.register_forward_pre_hook(self._before, with_kwargs=True)
         self._shrunk_away: Tensor | None = None  # of the input that the layer is reading
@@ -133,6 +148,9 @@ class InputScaler(Scaler):
             if self.measuring and self._is_training(module) and torch.is_grad_enabled():
                 self._measure_readings(raw.detach().movedim(axis, -1).reshape(-1, self.scaling.size))
             self.refresh(raw.device)
+            if self._is_kept and self._is_training(module) and torch.is_grad_enabled():
+                gaps = (raw.detach().movedim(axis, -1) - (scales := self.values.to(raw.device))[0]).abs()
+                self._readings.is_far |= bool((gaps > LEARNED_WIDER * scales[1]).any())
         if self._is_identity:
             return raw
         readings = raw.movedim(axis, -1)

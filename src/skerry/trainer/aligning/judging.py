@@ -18,8 +18,8 @@ from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
 from skerry.trainer.aligning.parents_classes import with_made_rows
 from skerry.trainer.evidence import keep_evidence
-from skerry.trainer.initial import initial_weights, site_task
-from skerry.trainer.scoring import scores_parent, site_info
+from skerry.trainer.initial import site_task
+from skerry.trainer.scoring import parents_state, scores_parent, site_info
 
 Gradients = TaskGradients | LoopGradients
 
@@ -38,12 +38,12 @@ def judge(
     if not gradients:
         return Withheld(rows, 1)
     states = {"average": average} | ({} if candidate is average else {"final": candidate})
-    states |= {"parent": initial_weights(bundle)} if bundle.plan.parent else {}
+    states |= parents_state(bundle)
     site, training = site_info(bundle), bundle.plan.training
     judging = Judging(site, rows, training, model, states, adjusts, bundle.index, not scores_parent(bundle))
     steps = _scores(bundle, judging, gradients)
-    if {"parent", "final"} <= states.keys():
-        steps = with_made_rows(steps, bundle, model, gradients, states)
+    if "parent" in states:
+        steps = with_made_rows(steps, bundle, model, gradients, {"final": average, **states})
     sums = yield from steps
     for lack, cause in judging.lacks.items():
         with suppress(OSError):

@@ -1,8 +1,10 @@
 """Has a site try a candidate on made rows of the classes that have become scarce, for a task and a loop alike."""
 
+import math
 from collections.abc import Generator, Mapping
 from typing import Any
 
+import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
@@ -11,12 +13,14 @@ from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, rows_in, with_leaves
 from skerry.fleet.bundle import Bundle
+from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Gradients
 from skerry.learning.align.made_judging import made_tally
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.retention.twin import Call, Inputs
+from skerry.tasks.scaling.units import are_stale
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest
 from skerry.tensors.state import State
@@ -34,7 +38,7 @@ def with_made_rows(
 ) -> Generator[Any, None, Withheld]:
     """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made.
 
-    The sums are those of `made_tally`, and a fourth line that marks the classes which may be more than spare outputs.
+    The sums are those of `made_tally`, with a fourth line put in for the classes that may be more than spare outputs.
     """
     calls: dict[int, Call] = {}  # by their numbers of rows
 
@@ -52,9 +56,12 @@ def with_made_rows(
         if not (sums.class_rows and (rows := sums.class_rows.sums[0])):
             return sums
         is_scarce = census.scarce.tolist() if (census := census_of(model)) else []
-        lacking = [n for n, scarce in enumerate(is_scarce or [True] * len(rows)) if scarce and not rows[n % len(rows)]]
-        if not lacking:
-            return replace(sums, made=Tally("classes", [[0]] * 4))
+        old = (bundle.plan.layout.inheritance.outputs or [math.inf])[0]
+        few = (n for n, scarce in enumerate(is_scarce or [True] * len(rows)) if scarce and n < old)
+        if not (lacking := [n for n in few if rows[n % len(rows)] < LEAST_CLASS_ROWS]):
+            return replace(sums, made=Tally("classes", [[0]] * 5))
+        if _has_new_units(bundle, states):
+            return sums
         if (copy := private_model(bundle, site_task(bundle), model)) is not None:
             copy.to(next(model.parameters()).device)
             count = rows_in(batch := next(iter(gradients.judging)))
@@ -62,9 +69,17 @@ def with_made_rows(
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
             if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index):
                 taught = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}, sums.column_names)
-                lines = folded(made).sums
-                return replace(sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(lines[0]))]]))
+                *lines, last = folded(made).sums
+                return replace(
+                    sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(last))], last])
+                )
     return sums
+
+
+def _has_new_units(bundle: Bundle, states: Mapping[str, State]) -> bool:
+    """The parent then misreads the rows that it would make its own from."""
+    scalings = (each for each in bundle.plan.layout.scalings if each.given and not each.outputs)
+    return any(np.delete(are_stale(states["average"][x.name], np.array(x.given)), x.new).any() for x in scalings)
 
 
 def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int], names: list[str]) -> set[int]:

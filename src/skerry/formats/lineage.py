@@ -1,0 +1,51 @@
+"""What a run records of its model for the next, and what that one makes of it: journal/facts-in-the-parent.md.
+
+These are stored in plans and manifests, whose checksums must hold. So a field may be added only with a default.
+"""
+
+from msgspec import Struct
+
+
+class Names(Struct, frozen=True, omit_defaults=True):
+    """As the task gave them to `read_rows`."""
+
+    features: tuple[str, ...]  # each word of a category is one, such as "Mode=idle"
+    window: int | None = None
+    outputs: tuple[str, ...] = ()  # the classes, flags or targets; empty for classes that are only numbered
+
+
+class Fingerprint(Struct, frozen=True, omit_defaults=True):
+    """What the model computes from made-up rows, with made-up weights. So it is known before the model has trained."""
+
+    inputs: tuple[tuple[int, ...], ...]  # their shapes
+    outputs: tuple[tuple[int, ...], ...]
+    values: tuple[float, ...]  # some of the outputs'
+    is_real: bool = False  # the inputs have the shapes of the task's rows
+
+
+class Form(Struct, frozen=True, omit_defaults=True):
+    names: Names | None = None
+    fingerprint: Fingerprint | None = None
+
+
+class Taught(Struct, frozen=True, omit_defaults=True):
+    """Roughly the most that each class or flag has had in a run, from the first parent on. 0 if that is unknown."""
+
+    shares: tuple[float, ...] = ()
+    rows: tuple[int, ...] = ()
+
+
+class Added(Struct, frozen=True):
+    """The places of new features along one axis of a tensor. The parent's values fill the others, in their order."""
+
+    axis: int
+    places: tuple[int, ...]
+
+
+class Inheritance(Struct, frozen=True, omit_defaults=True):
+    added: dict[str, Added] = {}  # along any other axis, the parent's values come first
+    outputs: tuple[int, int] | None = None  # how many the parent and the model have, if some are new
+    blended: tuple[str, ...] = ()  # tensors whose new rows start as the mean of the old, so that no new class wins
+    unlike: str = ""  # why the initial weights may not compute what the parent did
+    has_classes: bool = False  # the parent's scorecard shows that its outputs are classes or flags
+    taught: Taught = Taught()

@@ -1,0 +1,208 @@
+"""Where a parent's weights belong in this run's model, and whether that model then is the parent."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.data.devices import tolerated
+from skerry.data.nested import leaves
+from skerry.data.options import column_key
+from skerry.errors import BadInput
+from skerry.formats.layout import Layout
+from skerry.formats.lineage import Added, Inheritance, Names
+from skerry.tasks.lineage.fingerprint import Inputs, gives, noise
+from skerry.tasks.lineage.parent import Parent, new_columns
+from skerry.tasks.lineage.sensors import Readers, old_by_names, old_if_last, row_shape
+from skerry.tasks.scaling.units import are_stale
+from skerry.tensors.scales import Scales
+from skerry.tensors.state import State
+
+MOST_STALE = 0.25  # of a widened layer's old columns, that may be in new units
+BY_HAND = "Keep the parent's sizes, or give init_from a copy of its weights that you have widened yourself."
+
+
+class _Placed(NamedTuple):
+    added: dict[str, Added]
+    inputs: Inputs | None = None
+    is_old: dict[int, Tensor] = {}  # noqa: RUF012
+    doubt: str = ""
+
+
+@dataclass
+class Heir:
+    """`model` is given away, and `load` gives it a state. `read` gives a real batch, or None, and the task's names."""
+
+    parent: Parent
+    model: nn.Module
+    load: Callable[[State], None]
+    inputs: Inputs | None
+    read: Callable[[], tuple[object, Names | None]]
+    is_by_names: bool = False  # whether those have placed the new sensors
+
+    def inheritance(self) -> Inheritance:
+        parent, renamed = self.parent, self._renamed()
+        placed = self._placed()
+        different = "" if parent.misfit else self._difference(placed)
+        outputs, rows, doubt = self._new_outputs(placed)
+        unlike = parent.misfit or renamed or different or placed.doubt or doubt
+        if parent.growth.keys() - {*placed.added, *rows, *self._tables} and not parent.form.fingerprint:
+            unlike = unlike or "the model has grown inside, and the parent's file records nothing to check that by"
+        has_numbers = bool(rows and self._real and not self._real[-1].is_floating_point() and self._real[-1].ndim == 1)
+        blended = rows if has_numbers or parent.has_classes else ()
+        return Inheritance(placed.added, outputs, blended, unlike, parent.has_classes and not unlike, parent.taught)
+
+    @cached_property
+    def _read(self) -> tuple[object, Names | None]:
+        return self.read()
+
+    @property
+    def _real(self) -> list[Tensor]:
+        return [each for each in leaves(self._read[0]) if isinstance(each, Tensor)]
+
+    @property
+    def _tables(self) -> list[str]:
+        """Embeddings that have only gained codes."""
+        longer = (name for name, growth in self.parent.growth.items() if not any(growth[1:]))
+        return [name for name in longer if isinstance(self._layer(name), nn.Embedding | nn.EmbeddingBag)]
+
+    def _layer(self, tensor: str) -> nn.Module:
+        return self.model.get_submodule(tensor.rpartition(".")[0])
+
+    def _renamed(self) -> str:
+        """A name that has moved is refused, since the weights would take one column for another."""
+        if not ((theirs := self.parent.form.names) and (ours := self._read[1])):
+            return ""
+        found = ""
+        for kind, old, new in (("feature", theirs.features, ours.features), ("output", theirs.outputs, ours.outputs)):
+            keys = [*map(column_key, new)]
+            places = [keys.index(key) if (key := column_key(name)) in keys else None for name in old]
+            is_in_order = kind == "feature" and old_by_names(theirs, ours) is not None
+            starts_anew = len(new) < len(old) and self.parent.misfit
+            for before, (name, place) in enumerate(zip(old, places, strict=True)) if new else ():
+                if place is None:
+                    found = found or f'the parent\'s {kind} "{name}" is gone, or has another name'
+                elif place != before and not (is_in_order or starts_anew):
+                    raise BadInput(
+                        f'init_from: "{name}" is {kind} {before + 1} of {self.parent.name}, and {kind} {place + 1} of '
+                        f"this task. Keep the parent's order, and put new ones last: {list(old)}."
+                    )
+        return found
+
+    def _placed(self) -> _Placed:
+        """By the names of the features. Without them, new sensors must be last, and only one axis may fit that."""
+        parent, theirs = self.parent, self.parent.form.names
+        is_wider = any(any(growth[1:]) for growth in parent.growth.values())
+        names = self._read[1] if theirs else None
+        has_more = bool(names and theirs and len(names.features) > len(theirs.features))
+        if not (is_wider and self.inputs):
+            return _Placed({}, doubt="no layer was found that has grown by the new features" * has_more)
+        shapes = [tuple(each.shape[1:]) for each in self._real] or [*map(row_shape, filter(None, self._read[1:]))]
+        inputs = self.inputs.shaped(self.model, shapes)
+        readers, is_real = Readers(self.model, parent.growth, inputs), inputs.is_real
+        floats = {number: each for number, each in enumerate(inputs.tensors) if each.is_floating_point()}
+        if names and theirs and (by_names := old_by_names(theirs, names)) is not None:
+            if is_real and 0 in floats and floats[0].shape[1:] == by_names.shape:
+                if has_more and not readers.added(0, by_names):
+                    raise self._unplaced("no layer has grown by just the new features and steps")
+                self.is_by_names = True
+                return _Placed(readers.added(0, by_names), inputs, {0: by_names})
+            if names.window and not by_names.all():
+                raise self._unplaced("the windows are reshaped before the model gets them")
+        ways = [
+            (number, axis, _Placed(added, inputs, {number: is_old}))
+            for number, each in floats.items()
+            for axis, is_old in old_if_last(tuple(each.shape[1:]))
+            if (added := readers.added(number, is_old))
+        ]
+
+        def are_sensors(number: int, axis: int, way: _Placed) -> bool:
+            return any(
+                readers.are_sensors(number, axis, *each, parent.input_scales(each[0])) for each in way.added.items()
+            )
+
+        if len(sure := [way for *where, way in ways if are_sensors(where[0], where[1], way)]) == 1:
+            return sure[0] if is_real else sure[0]._replace(doubt="no rows could be read to see where new sensors lie")
+        if len(ways) > 1:
+            raise self._unplaced("its file does not say which features it read, nor its window")
+        doubt = "the rows have grown, and the parent's file does not say whether by sensors or by steps"
+        return ways[0][2]._replace(doubt=doubt) if ways else _Placed({})
+
+    def _difference(self, placed: _Placed) -> str:
+        """A model that has only grown, and yet computes something else, is refused."""
+        parent = self.parent
+        if not (parent.form.fingerprint and self.inputs):
+            return "no made-up batch shows what the larger model computes" * bool(parent.growth and not self.inputs)
+        self.load(parent.made_up_state(placed.added))
+        answers = []
+        as_before = self.inputs.shaped(self.model, [shape[1:] for shape in parent.form.fingerprint.inputs])
+        for inputs, is_old in ((placed.inputs, placed.is_old), (as_before, {})):
+            with tolerated():
+                answers += [gives(self.model, inputs, is_old, parent.form.fingerprint)] if inputs else []
+        if any(answers):
+            return ""
+        if placed.added and not (parent.form.fingerprint.is_real and placed.inputs and placed.inputs.is_real):
+            return "its outputs could not be checked without the shape of a row"
+        if answers and parent.growth:
+            raise self._unplaced("with its weights, the larger model does not give its old outputs")
+        return "with the parent's weights, the model does not give the parent's outputs"
+
+    def _new_outputs(self, placed: _Placed) -> tuple[tuple[int, int] | None, tuple[str, ...], str]:
+        """How many there were and are, the tensors that have a row for each, and any doubt.
+
+        They are those that follow the new rows of any tensor. If old ones do, as after a LayerNorm or in an LSTM's
+        stacked gates, the model is not its parent.
+        """
+        longer = {name: growth[0] for name, growth in self.parent.growth.items() if growth[0]}
+        longer = {name: count for name, count in longer.items() if placed.added.get(name, Added(1, ())).axis}
+        if not (longer and self.inputs):
+            return None, (), ""
+        self.load(self.parent.made_up_state(placed.added))
+        usual, tensors, rows = self.inputs.outputs(self.model), self.model.state_dict(), list[str]()
+        are_new = [torch.zeros_like(each, dtype=torch.bool) for each in usual]
+        for name, count in longer.items():
+            (new := tensors[name][-count:]).add_(torch.from_numpy(noise(name, new.shape)).to(new))
+            before, usual = usual, self.inputs.outputs(self.model)
+            changes = [ours.nan_to_num() != theirs.nan_to_num() for ours, theirs in zip(usual, before, strict=True)]
+            are_new = [*map(torch.logical_or, are_new, changes)]
+            rows += [name] * any(each.any() for each in changes)
+        ends = [_end_marked(each.any(0)) for each in are_new if each.any()]
+        if None in ends and not self.parent.misfit:
+            raise self._unplaced("its new units change the old outputs", rows[0])
+        if (
+            len(ends) == len(usual) == 1
+            and (end := ends[0])
+            and (end[0] == usual[0].ndim - 2 or self.parent.has_classes)
+        ):
+            return end[1:], tuple(rows), ""
+        return None, (), "its new outputs are not the last of each row" * bool(ends)
+
+    def _unplaced(self, why: str, tensor: str = "") -> BadInput:
+        name = tensor or next(iter(self.parent.growth))
+        return BadInput(f"init_from: {self.parent.name} cannot be placed in a larger {name}: {why}. {BY_HAND}")
+
+
+def check_columns(parent: Parent, layout: Layout, measured: Scales) -> None:
+    """A task that flattens its own windows hides where their new sensors lie. Its readings show a wrong place."""
+    given = parent.scales_for(layout)
+    for scaling in layout.scalings:
+        if (new := new_columns(layout, scaling)) and scaling.name in measured.keys() & parent.scales.keys():
+            stale = np.delete(are_stale(np.array(measured[scaling.name]), np.array(given[scaling.name])), new)
+            if stale.sum() > max(1, MOST_STALE * len(stale)):
+                raise BadInput(
+                    f"init_from: {parent.name} cannot be placed in a larger {scaling.weights[0][0]}: {stale.sum()} of "
+                    f"its {len(stale)} columns would meet readings unlike those that it knew. {BY_HAND}"
+                )
+
+
+def _end_marked(is_new: Tensor) -> tuple[int, int, int] | None:
+    """An axis along which only the last places are marked, how many are not, and its length."""
+    for axis, size in reversed([*enumerate(is_new.shape)]):
+        first = int(is_new.movedim(axis, 0).reshape(size, -1).any(1).nonzero()[0])
+        if first and is_new.narrow(axis, first, size - first).all():
+            return axis, first, size
+    return None

@@ -1,0 +1,33 @@
+"""Whether a column is still in the unit that the parent knew: journal/bug-111-fault-forgotten.md.
+
+A new scale under unchanged weights is right for a new unit, and blinds the model to any other column.
+"""
+
+import numpy as np
+
+from skerry.tasks.scaling.meter import Flags, Values
+from skerry.tensors.scales import Floats
+
+STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column's scale no longer fits it
+USUAL_SPREADS = 4.0  # from the parent's mean
+MOST, SOME = 0.5, 0.02  # of the rows
+LEARNED_WIDER = 64.0  # no layer trains on a column that is wider in most of its rows
+OTHER_SHAPE, NEAR_ZERO = 3.0, 0.2  # a factor between two means in their own spreads, and a mean that is as good as 0
+
+
+def are_stale(scales: Floats, given: Floats) -> Flags:
+    is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
+    return np.asarray(is_wider | (STALE_NARROWER * scales[1] < given[1]))
+
+
+def in_parents_units(rows: Values, mean: Floats, spread: Floats, given: Floats) -> Flags:
+    """A new unit moves every reading but 0, and leaves the mean at as many spreads. Spikes and weather do not."""
+    is_usual, is_read = np.abs(rows - given[0]) < USUAL_SPREADS * given[1], np.isfinite(rows)
+    most_stay = (is_usual & (rows != 0)).sum(0) > MOST * (is_read & (rows != 0)).sum(0)
+    some_stay = (is_usual.sum(0) > SOME * is_read.sum(0)) & (
+        np.hypot(mean - given[0], spread) < LEARNED_WIDER * given[1]
+    )
+    ours, theirs = np.abs(mean) / spread + NEAR_ZERO, np.abs(given[0]) / given[1] + NEAR_ZERO
+    is_measured = (given[0] != 0) | (given[1] != 1)  # about standard readings get no scale of their own
+    has_calmed = is_measured & (np.maximum(ours / theirs, theirs / ours) > OTHER_SHAPE) & most_stay
+    return np.asarray(np.where(STALE_NARROWER * spread < given[1], has_calmed, most_stay | some_stay))
