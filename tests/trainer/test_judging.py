@@ -15,6 +15,7 @@ from skerry.daemon.snapshot import suspects_of
 from skerry.data.batches import Rows, in_order
 from skerry.data.skipping import GuardedStream
 from skerry.formats.class_shares import decode_shares
+from skerry.formats.layout import Layout
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import Metric
@@ -50,12 +51,13 @@ def judge(monkeypatch):
     """Takes each site's rows and the models, and returns what the sites would send."""
 
     def judged(sites, average, final, parent=None, loss=None, metric=None, **hooks):
-        monkeypatch.setattr(judging, "initial_weights", lambda _: state_of(parent))
+        monkeypatch.setattr("skerry.trainer.scoring.initial_weights", lambda _: state_of(parent))
         monkeypatch.setattr("skerry.trainer.scoring.withholding_of", lambda _: withholding())
         plan = SimpleNamespace(
             training=TrainingPlan(1, 32, 1.0, metric=metric, least_rows=16),
             seed=0,
             parent=parent and "last",
+            layout=Layout(()),
             sites=sites,
         )
         task, model, found = load_task("skerry.tasks.tiny"), linear(average.weight.tolist()), []

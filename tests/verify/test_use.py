@@ -28,7 +28,12 @@ def checks_of(found, heldout=None, **changes):
     sums = pool(found)
     card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
     checks = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False), withheld, heldout, None, trusted=True, card=card
+        SimpleNamespace(parent="last", is_unjudged=False, unlike_parent=""),
+        withheld,
+        heldout,
+        None,
+        trusted=True,
+        card=card,
     )
     return {check.name: check for check in checks}
 
