@@ -54,7 +54,7 @@ def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
         optimizer.step()
         optimizer.zero_grad()
     source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 600, "", "", 0)), model, 0, None)
-    member = Member(replica := Replica(model, 512), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS)
+    member = Member(replica := Replica(model, 512), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS, cells=1)
     with pytest.raises(StopIteration) as sent:
         next(member.send(Steering(), LEAST_ROWS))
     guesses = normalize(torch.from_numpy(gradients.read(replica.blocks[0], sent.value.value[0])))

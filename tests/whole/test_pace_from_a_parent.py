@@ -1,7 +1,8 @@
 import pytest
 
-from skerry.formats.whole import PaceSettings
-from skerry.whole.pace import Attempt, Loss
+from skerry.formats.whole import PaceSettings, WholeSettings
+from skerry.whole.pace import Attempt
+from skerry.whole.steering import Loss, Reading, Steering, steer
 
 FIRST, NEXT = PaceSettings(), PaceSettings(has_parent=True)
 VISITS = 400
@@ -9,11 +10,13 @@ VISITS = 400
 
 def retreats(settings, overfit, since=0.0):
     """The average lacks a new class, so its loss is far above any other."""
-    attempt = Attempt()
-    for progress in (visit / VISITS for visit in range(VISITS)):
-        withheld = 8.0 * (overfit if progress >= since else 1)
-        attempt = attempt.after(settings, [(Loss(80.0, 800), Loss(withheld, 80), Loss(800.0, 80))] * 30, 0.1, progress)
-    return attempt.number
+    steering = Steering()
+    for visit in range(VISITS):
+        withheld = 8.0 * (overfit if visit / VISITS >= since else 1)
+        reading = Reading(880, (), {}, Loss(80.0, 800), Loss(withheld, 80), Loss(800.0, 80), visit=steering.visits)
+        readings = dict.fromkeys(range(visit % 10, 300, 10), reading)
+        steering = steer(WholeSettings(pace=settings), steering, readings, visit / VISITS, 1 / VISITS)
+    return steering.attempt.number
 
 
 def test_rate_and_decay_begin_at_a_third_and_a_retreat_leaves_enough_to_learn():

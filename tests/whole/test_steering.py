@@ -28,9 +28,8 @@ def with_losses(trained_at, overfit=1.0, wild=None, average=30, harder=0):
             return Reading(100)
         loss = trained_at(last[0], last[1].pace.rate) * (1 + site % 3)
         withheld = wild if wild and site == 7 else (overfit if last[0] > 0.1 else 1) * loss + harder
-        return Reading(
-            100, trained=Loss(90 * loss, 90), withheld=Loss(10 * withheld, 10), average=Loss(10 * average, 10)
-        )
+        losses = Loss(90 * loss, 90), Loss(10 * withheld, 10), Loss(10 * average, 10)
+        return Reading(100, (), {}, *losses, visit=last[1].visits)
 
     return visits(reading_of)
 
@@ -63,7 +62,7 @@ def test_one_sites_absurd_loss_does_not_drown_the_others(wild):
 
 
 def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
-    steerings = with_losses(lambda _, rate: 0.1 + rate**2)
+    steerings = with_losses(lambda _, rate: 0.1 + rate**2, average=0.2)
     last = max(at for at, each in enumerate(steerings) if each.pace.retreats)
     assert last < 0.1 * VISITS and steerings[-1].attempt.number == 1
     assert max(each.pace.rate for each in steerings[last:]) == SETTINGS.pace.caution

@@ -12,11 +12,13 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.formats.whole import WholeSettings
+from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
-from skerry.whole.pace import EARLY, Attempt, Losses, are_unlike, decay_for
-from skerry.whole.pace import Loss as Loss
+from skerry.whole.harm import Harm
+from skerry.whole.losses import Loss as Loss
+from skerry.whole.losses import Losses
+from skerry.whole.pace import EARLY, Attempt, are_unlike, decay_for
 from skerry.whole.steps import Pace
 
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
@@ -25,6 +27,8 @@ SMALL_SITE = 0.25  # of the mean site's share
 LEAST_EVENNESS = 0.6
 MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8 points at 0.25
 MEMORY = 0.04  # the share of all visits over which losses are averaged
+TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: the latest that rows known by heart, and any harm, bring a retreat
+BY_HEART = 3.0  # the withheld loss over the trained one, at which few rows are replacing what a parent knew
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
 
 
@@ -39,6 +43,9 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     average: Loss = Loss()  # of the average, on those same rows
     fit: Fit | None = None  # of the view
     leaning: float | None = None  # of the view, by its `ClassMix`
+    visit: int = 0  # whose view that was, as its steering counted
+    drawn: tuple[Loss, Loss] | None = None  # of the view and the average, on the same rows drawn by their `worths`
+    returned: float = 0.0  # how far the mean loss was above the average's after an absence, until that is made up for
 
 
 class Steering(Struct, frozen=True, array_like=True):
@@ -59,7 +66,11 @@ class Steering(Struct, frozen=True, array_like=True):
     late_loss: float | None = None
     left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
     leaning: float = 0.0  # a fading mean of the cells' medians
-    evenness: float = 1.0  # a fading mean too. The rate goes by it
+    evenness: float = 1.0  # of each site's cell at its first visit, in the mean. The rate goes by it
+    visits: int = 0  # with this one
+    early: bytes = b""  # a bit for each site that `is_unlike` speaks for. Only those set the decay, if there are any
+    worse: Harm = Harm()  # in this attempt: the views, against the average
+    by_heart: Harm = Harm()  # withheld rows, against trained ones
 
     @property
     def sites(self) -> int:
@@ -69,6 +80,11 @@ class Steering(Struct, frozen=True, array_like=True):
     def worths(self) -> tuple[float, ...]:
         """By class: a member draws each row with a chance in this proportion. Empty if all rows count alike."""
         return tuple(1 / (rows + 1) for rows in self.classes)
+
+    @property
+    def is_redrawn(self) -> bool:
+        """Withheld rows have the sites' own mix, so their loss says nothing of a model that is trained for another."""
+        return any(self.classes) and max(self.classes) > 2 * median_low(filter(None, self.classes))
 
     @property
     def loss(self) -> float | None:
@@ -89,33 +105,34 @@ def steer(
     readings = {member: each for member, each in sorted(readings.items()) if _is_sound(member, each)}
     found = left_out({member: each.fit for member, each in readings.items()}, progress)
     readings = {member: each for member, each in readings.items() if member not in found}
-    kept, members = math.exp(-share / MEMORY), readings.values()
-    leanings = [min(1.0, max(-1.0, each.leaning)) for each in members if each.leaning is not None]
+    kept, early = math.exp(-share / MEMORY), int.from_bytes(last.early, "little")
+    if progress < EARLY:
+        early |= sum(1 << member for member, each in readings.items() if each.withheld.rows)
+    typical = {member: each for member, each in readings.items() if early >> member & 1 or not early}
+    leanings = [min(1.0, max(-1.0, each.leaning)) for each in readings.values() if each.leaning is not None]
     now = replace(
         _surveyed(last, readings),
+        visits=last.visits + 1,
+        early=_bitmap(early),
         leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
-        gain=last.gain.plus(kept, ((each.withheld, each.average) for each in members)),
-        overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
+        gain=last.gain.plus(kept, {member: (each.withheld, each.average) for member, each in readings.items()}),
+        overfit=last.overfit.plus(kept, {member: (each.withheld, each.trained) for member, each in typical.items()}),
     )
-    # Withheld rows have the sites' own mix, so their loss says nothing of a model that is trained for an even one.
-    is_redrawn = any(now.classes) and max(now.classes) > 2 * median_low(filter(None, now.classes))
-    losses = [(each.trained, each.withheld, Loss() if is_redrawn else each.average) for each in members]
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
     adjusts = adjusts and (last.adjusts or now.leaning > MOST_LEANING)
-    attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
-    attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
     shares = _shares(now, readings)
-    evenness = kept * last.evenness + (1 - kept) * _evenness(list(shares.values()))
+    now = _tried(settings.pace, now, readings, shares, progress)
+    fresh = (now.sites - last.sites) / max(1, now.sites)
+    evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
     decay = evenness * decay_for(settings.pace, None if is_unlike else now.overfit)
-    decay = settings.pace.balanced_decay if is_redrawn else decay
-    pace = attempt.pace(settings.pace, decay, progress, share)
+    decay = settings.pace.balanced_decay if now.is_redrawn else decay
+    pace = now.attempt.pace(settings.pace, decay, progress, share)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
         pace=pace._replace(rate=evenness * pace.rate),
         evenness=evenness,
-        attempt=attempt,
         is_unlike=is_unlike,
         adjusts=adjusts,
         shares={member: _tempered(each, progress) for member, each in shares.items()},
@@ -123,6 +140,36 @@ def steer(
         late_loss=late_loss,
         left_out=found,
     )
+
+
+def _tried(
+    settings: PaceSettings, now: Steering, readings: Mapping[int, Reading], shares: Mapping[int, float], progress: float
+) -> Steering:
+    """An attempt fails if its loss is far above the average's on the same rows.
+
+    The first from a parent also fails if it soon knows its rows by heart, since a new class makes any model beat that.
+    """
+    attempt, worse, by_heart = replace(now.attempt, visits=now.attempt.visits + 1), Harm(), Harm()
+    fresh = {member: each for member, each in readings.items() if now.visits - each.visit <= attempt.own_visits}
+    if progress <= LAST_RETREAT:
+        pairs = {member: _beside_the_average(each, now.is_redrawn) for member, each in fresh.items()}
+        worse = now.worse.plus(pairs, shares, settings.harm)
+    if settings.has_parent and not attempt.number and progress < TRIAL:
+        pairs = {member: (each.withheld, each.trained) for member, each in fresh.items()}
+        by_heart = now.by_heart.plus(pairs, shares, BY_HEART - 1)
+    if worse.is_clear(now.sites) or by_heart.is_clear(now.sites):
+        attempt, worse, by_heart = Attempt(attempt.number + 1, progress), Harm(), Harm()
+    return replace(now, attempt=attempt, worse=worse, by_heart=by_heart)
+
+
+def _beside_the_average(reading: Reading, is_redrawn: bool) -> tuple[Loss, Loss]:
+    """What the others' passes did to a site's rows while it was away is no fault of the rate."""
+    view, average = (reading.drawn or (Loss(), Loss())) if is_redrawn else (reading.withheld, reading.average)
+    return view, Loss(average.sum + reading.returned * average.rows, average.rows)
+
+
+def _bitmap(bits: int) -> bytes:
+    return bits.to_bytes(bits.bit_length() // 8 + 1, "little")
 
 
 def _surveyed(known: Steering, readings: Mapping[int, Reading]) -> Steering:
@@ -140,7 +187,7 @@ def _surveyed(known: Steering, readings: Mapping[int, Reading]) -> Steering:
             classes[label] += count
     return replace(
         known,
-        counted=counted.to_bytes(counted.bit_length() // 8 + 1, "little"),
+        counted=_bitmap(counted),
         rows=rows,
         evidence=tuple(evidence.tolist()) if evidence.any() else (),
         classes=tuple(classes),

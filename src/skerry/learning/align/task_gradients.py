@@ -147,7 +147,7 @@ class TaskGradients:
         return None if (faults := unusable([drawn], self.fault_in)) is None else drawn.without(faults).batch
 
     def fault_in(self, batch: Any) -> Cause | None:
-        return None if math.isfinite(self._scored(batch)) else NOT_FINITE
+        return None if math.isfinite(self.scored(batch)) else NOT_FINITE
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the rows that steer the passes, with their number."""
@@ -177,7 +177,7 @@ class TaskGradients:
         with tolerated():
             size = max(2, math.ceil(row_count(self.judging_rows) / PARTS))
             parts = self._draws(self.cut.evenly, self.sample.judging, self._unjudged, size)
-            return [self._scored(batch) for batch in _batches_of(parts)]
+            return [self.scored(batch) for batch in _batches_of(parts)]
         return []
 
     @property
@@ -225,14 +225,14 @@ class TaskGradients:
     def _summed_loss(self, rows: Indexes, sampled: Sampled, without: Collection[int]) -> tuple[float, int]:
         draws = self._draws(rows, sampled, without)
         try:
-            losses = [self._scored(batch) for batch in _batches_of(draws)]
+            losses = [self.scored(batch) for batch in _batches_of(draws)]
         except Exception as error:
             self.on_error(error)
             return 0.0, 0
         count = len(losses) if self._sampled_rows or not losses else sum(len(each.numbers) for each in draws)
         return count * sum(losses) / max(1, len(losses)), count
 
-    def _scored(self, batch: Any) -> float:
+    def scored(self, batch: Any) -> float:
         """Some losses work only in training mode, with gradients."""
         with tolerated():
             return self._loss(with_draw(batch)[1]).item()

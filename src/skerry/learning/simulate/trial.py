@@ -81,6 +81,9 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
+    away: Share = 0.0  # of the sites, the last by their numbers. They miss the passes between the next two progresses
+    away_from: Share = 0.0
+    away_until: Share = 0.0
     settings: WholeSettings = WholeSettings()  # the planner may choose smaller blocks
     device: str = ""  # for gradients; by default a GPU, if there is one
 

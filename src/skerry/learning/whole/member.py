@@ -18,6 +18,7 @@ from skerry.whole.gradients import Sender
 from skerry.whole.steering import Loss, Reading, Steering
 
 UNSOUND = "its gradient is missing, NaN or infinite"
+LONGEST_LAP = 1.5  # in visits for each cell, since a cell may begin again
 
 
 class Source(Protocol):
@@ -40,6 +41,9 @@ class Source(Protocol):
 
     def steering_loss(self) -> Generator[Any, None, Loss]: ...
 
+    def drawn_loss(self) -> Loss:
+        """On rows that train, drawn by their worths, and the same until the next pass. No rows if it draws none so."""
+
     def fit(self, least_rows: int, /) -> Generator[Any, None, Fit | None]:
         """After a pass. Without one, the site is never left out."""
 
@@ -47,18 +51,24 @@ class Source(Protocol):
 class Member:
     """`rows` is the site's weight. Simulated members may share one `replica`."""
 
-    def __init__(self, replica: Replica, source: Source, coding: CodingSettings, rows: int, least_rows: int) -> None:
+    def __init__(
+        self, replica: Replica, source: Source, coding: CodingSettings, rows: int, least_rows: int, cells: int
+    ) -> None:
         self._replica, self._source, self._rows, self._least_rows = replica, source, rows, least_rows
         self._senders = [Sender(block, coding) for block in replica.blocks]
         self._trained = self._withheld = Loss()
         self._adjusts, self._averages = False, dict[bool, Loss]()
         self._fit: Fit | None = None
         self._leaning: float | None = None
+        self._cells, self._is_redrawn, self._drawn = cells, False, (Loss(), Loss())
+        self._visit = self._compared_at = self._made_up_at = 0
+        self._returned = 0.0
 
     def reading(self) -> Reading:
-        evidence, average = self._source.shift.evidence(self._rows), self._averages.get(self._adjusts, Loss())
+        evidence, average = self._source.shift.evidence(self._rows), self._average
         losses = self._trained, self._withheld, average
-        return Reading(self._rows, evidence, self._source.classes, *losses, self._fit, self._leaning)
+        compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
+        return Reading(self._rows, evidence, self._source.classes, *losses, self._fit, self._leaning, *compared)
 
     def send(
         self, steering: Steering, rows: int, has_time: Callable[[], bool] = lambda: True, size: float = 1.0
@@ -70,6 +80,7 @@ class Member:
         wanted = source.begin_pass(steering, min(self._rows, max(rows, self._least_rows)))
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
         self._trained = self._withheld = Loss()
+        self._visit, self._is_redrawn, self._drawn = steering.visits, steering.is_redrawn, (Loss(), Loss())
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
             with replica.norms.watched():
@@ -95,15 +106,38 @@ class Member:
     def score_view(self) -> Generator[Any, None, None]:
         """After `send`, at the same weights."""
         self._withheld = _finite((yield from self._source.steering_loss()))
+        self._drawn = _finite(self._source.drawn_loss()) if self._is_redrawn else Loss(), Loss()
         self._fit = yield from self._source.fit(self._least_rows)
+        if not self.wants_average:
+            self._compare()
 
     @property
     def wants_average(self) -> bool:
-        return bool(self._withheld.rows) and self._adjusts not in self._averages
+        return bool(self._drawn[0].rows or (self._withheld.rows and not self._average.rows))
 
     def score_average(self) -> Generator[Any, None, None]:
         """With the replica at its base."""
-        self._averages[self._adjusts] = _finite((yield from self._source.steering_loss()))
+        if not self._average.rows:
+            self._averages[self._adjusts] = _finite((yield from self._source.steering_loss()))
+        if self._drawn[0].rows:
+            self._drawn = self._drawn[0], _finite(self._source.drawn_loss())
+        self._compare()
+
+    @property
+    def _average(self) -> Loss:
+        return self._averages.get(self._adjusts, Loss())
+
+    def _compare(self) -> None:
+        """A site that has missed visits gets as many again to teach the model what it forgot meanwhile."""
+        view, average = self._drawn if self._is_redrawn else (self._withheld, self._average)
+        if not (view.rows and average.rows):
+            return
+        if self._visit > self._made_up_at:
+            self._returned = 0.0
+        if (away := self._visit - self._compared_at) > LONGEST_LAP * self._cells:
+            self._returned = max(self._returned, view.mean - average.mean)
+            self._made_up_at = max(self._made_up_at, self._visit + away - self._cells)
+        self._compared_at = self._visit
 
 
 def _finite(loss: Loss) -> Loss:

@@ -25,6 +25,8 @@ from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
 
+COMPARED_ROWS = 128  # drawn by their worths, on which a view is set beside the average
+
 
 def visit_of(steering: Steering) -> int:
     return zlib.crc32(msgspec.msgpack.encode(steering))
@@ -64,6 +66,7 @@ class TaskSource:
         self._classes: dict[int, int] | None = None
         self._labels: Tensor | None = None
         self._batch_rows = self._visit = 0
+        self._compared: list[Any] = []
 
     @property
     def classes(self) -> dict[int, int]:
@@ -82,7 +85,7 @@ class TaskSource:
         if self._classes is None or not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
         count, self._batch_rows = gradients.batching(rows)
-        self._visit = visit_of(steering)
+        self._visit, self._compared = visit_of(steering), []
         has_worths = self._labels is not None and max(classes) < len(steering.worths)
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
@@ -111,6 +114,17 @@ class TaskSource:
             total, count = gradients.withheld_loss()
         rows = sum(map(rows_in, gradients.sample)) or count
         return Loss(total / count * rows, rows) if count else Loss()
+
+    def drawn_loss(self) -> Loss:
+        gradients, rows = self._gradients, min(self._batch_rows, COMPARED_ROWS)
+        if self._chances is None:
+            return Loss()
+        with tolerated(), evaluating(self._model):
+            drawn = draws(gradients.training_rows, rows, (self._visit, self._site, 1), self._chances)
+            usable = (gradients.usable(each) for each, _ in islice(drawn, COMPARED_ROWS // rows))
+            batches = self._compared = self._compared or [each for each in usable if each is not None]
+            return Loss(sum(rows_in(each) * gradients.scored(each) for each in batches), sum(map(rows_in, batches)))
+        return Loss()
 
     def fit(self, least_rows: int) -> Generator[Any, None, Fit | None]:
         yield from ()

@@ -168,6 +168,9 @@ class LoopGradients:
                 return self.task().objective(self._model, TensorDataset(*self._steering[0]))
         return Objective(None)
 
+    def drawn_loss(self) -> SummedLoss:
+        return SummedLoss()
+
     def steering_loss(self) -> Generator[Any, None, SummedLoss]:
         losses, rows = (yield from self._steering_losses()), sum(map(rows_in, self._steering))
         return SummedLoss(rows * sum(losses) / len(losses), rows) if losses else SummedLoss()

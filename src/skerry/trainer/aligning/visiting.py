@@ -43,7 +43,9 @@ class Visitor:
         else:
             source = None if gradients is None or gradients.absence else gradients
         if source:
-            self._member = Member(self._replica, source, settings.coding, trainee.rows, training.least_rows)
+            self._member = Member(
+                self._replica, source, settings.coding, trainee.rows, training.least_rows, len(plan.cells)
+            )
         self._is_at_last_pass, self._loaded = False, set[int]()
 
     def obey(self, errand: Errand, timer: Timer) -> Generator[Any, None, Offer]:

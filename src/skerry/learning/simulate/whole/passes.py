@@ -74,7 +74,7 @@ class _Run:
         """Returns False once there are no more."""
         plan, ledger = self._plan, self._ledger
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > self.course.progress)
-        spares = {site: ledger.left(site) for site in alive if site in self._readings}
+        spares = {site: ledger.left(site) for site in alive if site in self._readings and not self._is_away(site)}
         costs = [self._spared[site] - spare for site, spare in spares.items() if site in self._spared]
         sizes = [sum(part.values()) for part in self._parts.values()]
         unusable = max(0.0, unusable_bytes(plan, sizes, len(spares)) - rules.CAUTION * plan.visit_bytes)
@@ -110,6 +110,10 @@ class _Run:
         counts = {"whole_passes": course.passes, "progress": course.progress, "whole_h": course.elapsed_s / 3600}
         counts["retreats"] = self.steering.attempt.number
         return counts | self._counts | {f"{name}_models": each / model_bytes for name, each in (sizes | means).items()}
+
+    def _is_away(self, site: int) -> bool:
+        whole, sites = self._trial.whole, self._trial.sites
+        return site >= sites - round(whole.away * sites) and whole.away_from <= self.course.progress < whole.away_until
 
     def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""

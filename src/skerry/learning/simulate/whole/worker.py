@@ -53,7 +53,8 @@ class Worker:
             if setup.admits(info, data):
                 gradients = setup.gradients(model, data, info, batch_rows)
                 source = TaskSource(gradients, model, site, setup.metric)
-                self._members[site] = Member(self._replica, source, self._settings.coding, row_count(data), least_rows)
+                sizes = row_count(data), least_rows, len(setup.cells)
+                self._members[site] = Member(self._replica, source, self._settings.coding, *sizes)
         self._views: dict[int, list[View]] = defaultdict(lambda: list(map(View.first, self._blocks)))  # by cell
         self._states: dict[int, State] = {}
         self._passes = 0
