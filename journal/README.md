@@ -510,3 +510,14 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A test of aligning failed on some processors](bug-43-blocks-on-other-processors.md)
 - [Fault tests had been eased after they failed](bug-44-eased-fault-tests.md)
 - [Three stories had passed by their timing](bug-three-stories-passed-by-their-timing.md)
+
+## Bugs and decisions of 0.9.0
+
+- [The steering took a change in who reports for too high a rate](bug-93-steering-by-who-reports.md)
+- [One bad row cost a whole score, pass or stage](bug-96-bad-rows.md)
+- [The passes lifted a spectral norm's bound, and rewrote a frozen BatchNorm](bug-99-buffers-in-passes.md)
+- [Bug 111: a fault that the parent knew was forgotten](bug-111-fault-forgotten.md)
+- [Bug 112: a new sensor or target spoiled the parent](bug-112-parent-misplaced.md)
+- [A loop's model was judged with its noise on](bug-120-loop-judged-with-dropout.md)
+- [Bug 124: a slow fleet half learned a new class](bug-124-few-passes.md)
+- [A model file records facts for the next run](facts-in-the-parent.md)
