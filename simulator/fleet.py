@@ -169,6 +169,7 @@ class Incarnation:
         if self.site.align:
             fleet, port = self._fleet, self.site.align.trainer
             await aligner.follow(port, fleet.plan, self._machine.site, self.learner, self._emit, fleet.annals)
+        await asyncio.Future()
 
     def _wall_clock(self) -> float:
         return self._fleet.plan.start_unix_s + self._fleet.now_s + self._machine.clock_error_s
