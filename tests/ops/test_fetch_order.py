@@ -32,7 +32,7 @@ def test_the_model_comes_once_most_sites_have_it_and_the_scores_afterwards(tmp_p
 
     async def fetch_model(_, __, snapshots, ___):
         downloads.append((len(looks), sum(bool(each.site.model_digest) for each in snapshots.values())))
-        return SimpleNamespace(stage="final", model_digest="d")
+        return SimpleNamespace(stage="final", model_digest="d", refused=None)
 
     async def at_once(*_):
         pass

@@ -62,7 +62,7 @@ def overdue(project, monkeypatch, tmp_path):
             if is_out("pieces", timeline.now_s):
                 raise fetch._CutOff("the sites served only 0 pieces")
             is_final = any(each.site.model_digest for each in snapshots.values())
-            return SimpleNamespace(stage="final" if is_final else "average", model_digest="d")
+            return SimpleNamespace(stage="final" if is_final else "average", model_digest="d", refused=None)
 
         observer = SimpleNamespace(plan=plan, ask=ask, inspect=inspect)
         monkeypatch.setattr(fetch, "observing", lambda *_, **__: nullcontext(observer))

@@ -9,7 +9,7 @@ from tests.simulator.turns import aligning
 
 
 @pytest.mark.parametrize("has_room_in_time", [False, True])
-def test_a_full_disk_is_given_the_grace_periods_and_not_the_ten_minutes_of_a_trainer(has_room_in_time):
+def test_a_full_disk_is_awaited_until_the_deadline_and_not_beyond(has_room_in_time):
     with aligning(5) as (fleet, trouble):
         fleet.loss = lambda passes: 0.9
         run_to(fleet, "saved", site=3)
@@ -17,7 +17,8 @@ def test_a_full_disk_is_given_the_grace_periods_and_not_the_ten_minutes_of_a_tra
         run_to(fleet, "proposing")
         fleet.run_for(fleet.plan.merge.grace_s / 2)
         assert not fleet.finals
-        assert has_room_in_time or fleet.run_until(lambda: fleet.finals, within_s=LEAST_TRAINERS_S / 2)
+        within_s = fleet.plan.duration_s - fleet.now_s + LEAST_TRAINERS_S / 2
+        assert has_room_in_time or fleet.run_until(lambda: fleet.finals, within_s=within_s)
         make_room()
         assert len(contributors(fleet)) == 5
         manifest = fleet.finals[0].manifest

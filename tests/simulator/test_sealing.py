@@ -220,7 +220,7 @@ def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_a
 
 
 @pytest.mark.parametrize(("lost", "sealed", "reason"), [(1, [1000], None), (9, [], UNSCORED), (12, [], UNSCORED)])
-def test_nobody_waits_for_trainers_that_are_known_to_be_lost(lost, sealed, reason):
+def test_lost_trainers_are_awaited_only_if_they_matter_and_only_until_the_deadline(lost, sealed, reason):
     with sealing() as (fleet, _):
         until_all(fleet, "averaged")
         for machine in fleet.machines[:lost]:
@@ -228,7 +228,8 @@ def test_nobody_waits_for_trainers_that_are_known_to_be_lost(lost, sealed, reaso
             machine.incarnation.learner.is_trainer_lost = True
             fleet.record(machine, "FAULT lost trainer")
         assert (sealed_passes(fleet), final(fleet).cut_short) == (sealed, reason)
-        assert sealing_s(fleet) < fleet.plan.link.patience_s / 2
+        patience_s, late_s = fleet.plan.link.patience_s, fleet.events("sealed")[0].time_s - fleet.plan.duration_s
+        assert sealing_s(fleet) < patience_s / 2 if sealed else 0 < late_s < 2 * patience_s
 
 
 def test_scores_count_although_their_cell_has_no_majority():

@@ -21,6 +21,7 @@ from skerry.formats.score import Scores, headline, pooled_scores
 from skerry.formats.scorecard import FEW
 from skerry.ops.fetch import Fetched, fetch
 from skerry.ops.fetch_snapshot import fetch_snapshot
+from skerry.verify.fetched import REFUSED_FILE
 from skerry.verify.wording import grouped, notes_on_keeping, seal_rows
 
 
@@ -69,6 +70,7 @@ def command(
             {
                 "model": out / _file_of(fetched),
                 "average": out / AVERAGE_FILE,
+                "refused": out / REFUSED_FILE if (out / REFUSED_FILE).exists() else None,
                 "manifest": fetched.manifest,
                 "scores": scores,
                 "scorecard": scorecard_of(bundle.plan, fetched.manifest, fetched.summaries.values()),
@@ -108,6 +110,13 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
     )
     if manifest.stage == "average":
         click.echo("No site has the final model yet. Fetch again later, or with --wait, to add it.")
+    if manifest.refused and (out / REFUSED_FILE).exists():
+        click.echo(
+            f"The final model is only the average. {out / REFUSED_FILE} is the aligned model, which the seal refused. "
+            "Score both on rows of all sites before you choose."
+        )
+    elif manifest.refused:
+        click.echo("No site served the aligned model, which the seal refused. Fetch again once more sites are up.")
     for note in notes_on_keeping(manifest):
         click.echo(note)
     card = scorecard_of(plan, manifest, reports := fetched.summaries.values())

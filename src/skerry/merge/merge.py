@@ -56,7 +56,7 @@ class Merge:
         schedule = context.plan.align
         self.align = Align(context, schedule, store, chunks, learner, offload, member, clock) if schedule else None
         self._assessor = Assessor(context, clock, store, chunks, learner, lambda: self._disk_failure or store.failure)
-        self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set)
+        self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set, clock)
         self.average: Manifest | None = None  # once it is on disk
         self._disk_failure: str | None = None
 

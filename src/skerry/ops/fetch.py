@@ -23,6 +23,7 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import SETTINGS_FILE, Bundle
 from skerry.fleet.units import format_duration, list_names
+from skerry.formats.align import Candidate
 from skerry.formats.chunks import chunks_series, entries_in, index_of, name_of, size_of
 from skerry.formats.manifest import Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.plan import Plan
@@ -77,11 +78,15 @@ async def fetch(
     """
     plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
-    async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
+    only_looks = bool(manifest and not (audit or _lacks_refused(manifest, out)))
+    async with observing(bundle, only_looks=only_looks) as observer:
         if manifest:
             fresh, unreachable = await _summaries(observer, wait, say)
             _check_sites_hold(manifest, out, fresh)
             summaries = _keep(plan, out, fresh)
+            if _lacks_refused(manifest, out) and any(each.site.model_digest for each in fresh.values()):
+                with suppress(_CutOff), _downloading(observer, out, progress) as downloader:
+                    await _fetch_model(bundle, out, fresh, downloader)
         elif wait:
             say("Waiting for the merge to finish. `skerry status` shows how far the run is.")
         stops = Counter[str]()
@@ -108,7 +113,7 @@ async def fetch(
             )
             write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
             _check_sites_hold(manifest, out, fresh)
-    if manifest.stage == "final":  # until then, the finished sum is kept for the final model
+    if manifest.stage == "final" and not _lacks_refused(manifest, out):  # until then, the finished sum is needed
         shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
 
@@ -242,17 +247,30 @@ async def _fetch_model(
         return manifest
     if is_sealed(plan, decisions):
         seal = msgspec.msgpack.decode((await whole("the seal", SEAL, 1, SEAL_BYTES))[0], type=Seal)
+
+    async def chunks_of(what: str, candidate: Candidate) -> list[bytes]:
+        series = chunks_series(candidate.digest)
+        entries = entries_in((await whole(f"{what}'s index", series, 1, SEAL_BYTES))[0])
+        chunks = await whole(what, series, len(entries), sum(map(size_of, entries)), first=1)
+        if name_of(index_of(chunks)) != candidate.digest:
+            raise RunFailed(f"{what}'s bytes are not those that were sealed; fetch again, into a new folder")
+        return chunks
+
     if seal and seal.correction:
-        series = chunks_series(seal.correction.digest)
-        entries = entries_in((await whole("the correction's index", series, 1, SEAL_BYTES))[0])
-        chunks = await whole("the correction", series, len(entries), sum(map(size_of, entries)), first=1)
-        if name_of(index_of(chunks)) != seal.correction.digest:
-            raise RunFailed("the correction's bytes are not those that were sealed; fetch again, into a new folder")
+        chunks = await chunks_of("the correction", seal.correction)
         write_atomically(out.correction_path, msgspec.msgpack.encode(chunks))
         state, digest, _ = folded(correction.apply(average, chunks, plan.layout), holder.model_digest)
     manifest = final_manifest(plan, manifest, seal, digest)
     write_state(out.final_path, plan.layout, state, manifest)
+    if seal and seal.refused:
+        with suppress(_CutOff):  # the final model is here, and the caller says that this one is not
+            refused = correction.apply(average, await chunks_of("the refused correction", seal.refused), plan.layout)
+            write_state(out.refused_path, plan.layout.plain, fold(plan.layout, refused)[0])
     return manifest
+
+
+def _lacks_refused(manifest: Manifest, out: FetchedFolder) -> bool:
+    return bool(manifest.refused) and not out.refused_path.exists()
 
 
 def _check_sites_hold(final: Manifest, out: FetchedFolder, snapshots: dict[str, Snapshot]) -> None:

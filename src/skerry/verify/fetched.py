@@ -12,6 +12,8 @@ from skerry.formats.plan import Plan
 from skerry.storage.files import write_atomically
 from skerry.verify.record import INITIAL_FILE
 
+REFUSED_FILE = "refused-candidate.safetensors"  # it has no manifest, so nothing takes it for a run's model
+
 
 class _Audit(msgspec.Struct):
     pieces: list[int]
@@ -25,6 +27,7 @@ class FetchedFolder:
         self.average_path = path / AVERAGE_FILE
         self.correction_path = path / "correction.msgpack"
         self.final_path = path / FINAL_FILE
+        self.refused_path = path / REFUSED_FILE
         self.summaries_path = path / "summaries.json"
         self.download_path = path / "partial" / "pieces.db"
         self._audit_path = path / "audit.json"
@@ -32,7 +35,7 @@ class FetchedFolder:
 
     def contents(self) -> list[Path]:
         """All that `fetch` writes, replaces or deletes once it has put the plan here."""
-        models = [self.final_path, self.average_path, self.correction_path, self.initial_path]
+        models = [self.final_path, self.average_path, self.correction_path, self.initial_path, self.refused_path]
         return [*models, self.summaries_path, self.download_path.parent, self._audit_path, self._pieces_dir]
 
     def plan(self) -> Plan:

@@ -10,7 +10,7 @@ from skerry.formats.align import Candidate, Outcome
 from skerry.formats.chunks import chunks_series
 from skerry.formats.messages import Assess, Assessment, Survey
 from skerry.formats.traces import Trace, Traces
-from skerry.formats.withheld import Withheld
+from skerry.formats.withheld import LACKS, UNREAD, Withheld
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import RETIRED, Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
@@ -62,6 +62,12 @@ class Assessor:
     def awaits_trainer(self) -> bool:
         return self._trainer.locked() and not self._learner.is_trainer_lost
 
+    @property
+    def unread(self) -> list[str]:
+        """What the site could not read for the last candidate."""
+        sums = self._scores.get(next(reversed(self._work), None))
+        return [LACKS[each.lack] for each in sums.gaps if each.lack in UNREAD] if sums else []
+
     def keep(self, candidate: Candidate | None) -> None:
         if candidate:
             self._chunks.keep(candidate.digest)
@@ -70,7 +76,8 @@ class Assessor:
         """Only a proposer that has seen a quorum end aligning names a candidate."""
         self.end_aligning()
         self.keep(candidate)
-        if candidate not in self._work or (self._work[candidate].done() and not self.holds(candidate)):
+        has_more = not self.holds(candidate) or self._is_unread(candidate)
+        if candidate not in self._work or (self._work[candidate].done() and has_more):
             self._work[candidate] = self._context.tasks.spawn(self._get_and_score(candidate))
 
     async def obtain(self, candidate: Candidate) -> list[bytes]:
@@ -95,7 +102,13 @@ class Assessor:
         deadline = now() + request.hold_s
         while not self._is_through(candidate) and now() < deadline:  # no signal says that a trainer has become lost
             await change(self.changed, deadline=min(deadline, now() + LOOK_EVERY_S))
-        withheld, is_through, weight = self._scores.get(candidate), self._is_through(candidate), self.weight or 0
+        if self._is_unread(candidate):  # each request has it try again
+            await asyncio.wait([self._work[candidate]], timeout=max(0, deadline - now()))
+        withheld, is_through, is_unread = (
+            self._scores.get(candidate),
+            self._is_through(candidate),
+            self._is_unread(candidate),
+        )
         has_scored, me = bool(withheld and withheld.has_judged), (self._context.me,)
         stands_in = bool(withheld and withheld.final and not has_scored)
         has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
@@ -105,11 +118,16 @@ class Assessor:
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
             scorers=me * has_scored,
             withheld=withheld,
-            declined=weight * (is_through and not (has_scored or stands_in)),
+            decliners=me * (candidate in self._scores and not (has_scored or stands_in or is_unread)),
+            trainerless=(self.weight or 0) * (is_through and candidate not in self._scores),
+            unread=me * is_unread,
             stand_ins=me * stands_in,
             working=int(not is_through and self._trainer.locked() and self._learner.is_trainer_working),
             traces=None if self._traces == Traces() else self._traces,
         )
+
+    def _is_unread(self, candidate: Candidate | None) -> bool:
+        return bool((sums := self._scores.get(candidate)) and sums.unread)
 
     def _is_through(self, candidate: Candidate | None) -> bool:
         """Without a trainer, the site's part is only to hold the bytes."""
@@ -140,7 +158,7 @@ class Assessor:
         chunks = await self.obtain(candidate) if candidate else None
         self.changed.fire()
         async with self._trainer:
-            if candidate not in self._scores:
+            if candidate not in self._scores or self._is_unread(candidate):
                 self._traces = self._traces or await self._find_traces()
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)

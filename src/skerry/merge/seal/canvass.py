@@ -99,7 +99,9 @@ def added(parts: Collection[Assessment]) -> Assessment:
         pending=sum(part.pending for part in parts),
         chunks=sum(part.chunks for part in parts),
         scorers=tuple(sorted(site for part in parts for site in part.scorers)),
-        declined=sum(part.declined for part in parts),
+        decliners=tuple(sorted(site for part in parts for site in part.decliners)),
+        trainerless=sum(part.trainerless for part in parts),
+        unread=tuple(sorted(site for part in parts for site in part.unread)),
         stand_ins=tuple(sorted(site for part in parts for site in part.stand_ins)),
         working=sum(part.working for part in parts),
         waited_s=max((part.waited_s for part in parts), default=0),
@@ -110,7 +112,9 @@ def added(parts: Collection[Assessment]) -> Assessment:
 
 
 def summed_sites(assessment: Assessment) -> int:
-    return len(assessment.scorers) + len(assessment.stand_ins)
+    """It grows whenever the sums do: a site counts twice once it has read all of its rows."""
+    summed = {*assessment.scorers, *assessment.stand_ins}
+    return len(summed) + len(summed.difference(assessment.unread))
 
 
 class Relayer:
@@ -180,7 +184,7 @@ class Relayer:
             return not any((topic, member) in self._asking for member in filter(peers.is_up, context.members))
 
         for member in filter(peers.is_up, context.members):
-            may_add = is_awaited(member) or known[member].declined
+            may_add = is_awaited(member) or known[member].trainerless or known[member].unread
             if may_add and (topic, member) not in self._asking:
                 self._asking.add((topic, member))
                 context.tasks.spawn(ask(member))

@@ -1,9 +1,9 @@
 """One attempt at the seal: survey, prepare, judge, accept.
 
 The survey keeps any one site's clock or budget from ending aligning: nothing follows it until a quorum has ended.
-Judging waits for what is merely late: for trainers that are scoring, and for any site whose score could turn the
-verdict round, either way. It counts that time only while a quorum answers, and from the last progress. Surveys hand the
-total on, so that proposers which keep failing still come to an end. A site that cannot score says so at once.
+Judging waits for trainers that are scoring, and for any site whose score could turn the verdict round, either way:
+until the run's deadline, and for a least time beyond. It counts that time only while a quorum answers, and from the
+last progress. Surveys hand the total on, so that proposers which keep failing still come to an end.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from skerry.formats.manifest import SEAL_SLOT, Record, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest, summed_sites
 from skerry.merge.seal.value import Findings
-from skerry.merge.seal.verdict import UNSCORED
+from skerry.merge.seal.verdict import UNHEARD, UNSCORED
 from skerry.waiting import now
 
 RIVALS = 2  # last models, from the sides of a split, that are judged against each other
@@ -30,7 +30,6 @@ ABSENT_GRACES = 2  # how long judging waits for bytes that do not come
 LEAST_TRAINERS_S = 600.0  # and for the sites that it needs, if the plan's time for aligning is shorter
 OUT_OF_REACH = "too few sites could get the bytes of its last model"
 FORGOTTEN = "no site remembered how it had ended"
-UNHEARD = "its last model showed no gain, but sites that might have shown one did not score it"
 
 
 class Decided(Exception):
@@ -48,18 +47,22 @@ class Proposer:
         weights: list[int],
         records: Mapping[int, Record],
         is_hurried: Callable[[int], bool],
+        time_left_s: Callable[[], float],
     ) -> None:
         """`weights` has each site's in the average. `is_hurried` is told how many sites' scores are on their way."""
         self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
         self._total_weight, self._records = sum(weights), records
+        self._time_left_s = time_left_s  # until the run's deadline
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
+        self._open: Findings | None = None  # on which that rests, if missing sites could turn it round
         self._unheard: set[int] = set()  # cells that have once left a request for scores unanswered
         self._idle_s = 0.0  # spent on sites that are away, over all candidates and with the calls' timeouts
         self._waited_s = 0.0  # in vain, by all proposers that this one has heard of
         self._judged = 0  # candidates, in this attempt
         self.awaited: str | None = None
+        self.missing: list[int] = []  # the sites whose scores are awaited
         self.whole_cells: set[int] = set()  # whose members have all given their last answer
 
     async def attempt(self, hold_s: float) -> Seal:
@@ -69,7 +72,7 @@ class Proposer:
         except Decided as known:
             return known.seal
         finally:
-            self.awaited = None
+            self.awaited, self.missing = None, []
 
     async def _decide(self, hold_s: float) -> Seal:
         context, voter = self._context, self._voter
@@ -85,7 +88,11 @@ class Proposer:
             assert isinstance(seal, Seal)
         else:
             outcomes = dict.fromkeys(survey.outcome for survey in surveys.values() if survey.outcome)
-            seal = self._verdict = self._verdict or await self._choose(sorted(outcomes, key=_passes, reverse=True))
+            if self._verdict is None or await self._has_news():
+                self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
+                if self._judged > 1 and await self._has_news():  # a site came back while a later one was judged
+                    self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
+            seal = self._verdict
         await self._ask(Relay(Accept(ballot, seal), hold_s))
         context.tasks.spawn(self._announce(seal, hold_s))
         return seal
@@ -97,31 +104,47 @@ class Proposer:
         except NoQuorum:
             return
 
+    async def _has_news(self) -> bool:
+        """Whether a site has scored that was missing from the kept verdict."""
+        if not (old := self._open):
+            return False
+        heard = tuple(2 * len(cell) for cell in self._context.topology.cells)  # so no sums are sent
+        request = Assess(old.candidate, self._context.patience_s / 2, heard)
+        state = added((await self._ask_for_scores(request, 0)).values())
+        return not {*state.scorers}.difference(state.unread).isdisjoint(old.missing)
+
     async def _choose(self, outcomes: list[Outcome]) -> Seal:
         """The better of the last models that beat the average; or else the best earlier one that does; or else none."""
         lasts = {each.candidates[0]: each for each in reversed(outcomes) if each.candidates}
         rivals = sorted(lasts, key=lambda candidate: -candidate.passes)[:RIVALS]
         outcome = outcomes[0] if outcomes else Outcome(cut_short=FORGOTTEN)
-        self._idle_s, self._judged = 0.0, 0
+        self._idle_s, self._judged, self._verdict, self._open = 0.0, 0, None, None
         trouble: str | None = None
+        is_unjudged = not rivals
         lost: Findings | None = None
         for candidates in (rivals, *([earlier] for earlier in outcome.candidates[1:])):
             winners: list[Findings] = []
             for candidate in candidates:
                 if trouble == UNSCORED or not (found := await self._judge(candidate)):
+                    is_unjudged |= candidate in rivals
                     trouble = trouble or OUT_OF_REACH
-                elif found.verdict.ships:
+                    continue
+                self._open = self._open or (found if found.verdict.is_open else None)
+                if found.verdict.ships:
                     winners.append(found)
-                elif found.verdict.trouble == UNSCORED:
+                    continue
+                is_unjudged |= found.verdict.is_unjudged
+                if found.verdict.trouble == UNSCORED:
                     trouble = UNSCORED
                 else:
-                    unheard = UNHEARD if found.verdict.is_open else None
-                    trouble, lost = trouble or found.verdict.trouble or unheard, found
+                    trouble, lost = trouble or found.verdict.trouble, lost if found.sums.lost else found
             if winners:
                 best = max(winners, key=lambda each: each.sums.saving)
                 last = lasts.get(best.candidate) if best.candidate else None
                 return self._seal(best, last or outcome, None if last else trouble)
-        return self._seal(lost or await self._judge(None) or self._findings(None, Assessment()), outcome, trouble)
+        seal = self._seal(lost or await self._judge(None) or self._findings(None, Assessment()), outcome, trouble)
+        is_kept = rivals and (is_unjudged or trouble not in (None, UNHEARD))
+        return replace(seal, refused=rivals[0] if is_kept else None, is_unjudged=is_unjudged)
 
     def _seal(self, found: Findings, outcome: Outcome, trouble: str | None) -> Seal:
         return found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
@@ -143,19 +166,24 @@ class Proposer:
             state, verdict = found.assessment, found.verdict
             has_moved = state.chunks > most_chunks or found.weight > most_weight
             most_chunks, most_weight = max(most_chunks, state.chunks), max(most_weight, found.weight)
+            is_hurried = self._is_hurried(state.pending)
+            may_turn = bool(candidate and (not is_held or (verdict.is_open and found.missing)))
+            early_s = self._time_left_s() if may_turn and not self._is_hurried(0) else 0.0
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
-            has_all = found.weight + found.declined >= self._total_weight and not state.pending
-            is_needed = bool(candidate and verdict.is_open and not has_all and (state.pending or not verdict.ships))
-            if is_held and not is_needed and not (candidate and state.working):
+            silent = found.declined + state.trainerless
+            has_all = found.weight + silent >= self._total_weight and not state.pending
+            is_mending = bool(state.pending or state.unread)
+            is_needed = bool(candidate and verdict.is_open and (is_mending or not (has_all or verdict.ships)))
+            is_needed &= self._is_most(self._total_weight - silent)
+            if is_held and not (is_needed or early_s > 0) and not (candidate and state.working):
                 if not state.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
             if is_idle := is_held and not (has_moved or state.pending):
                 shift = (shift + 1) % RELAYS_TRIED  # a relay's own links may be why scores are missing
                 self._idle_s += max(hold_s, now() - began)
-            may_come = state.pending > 0 or not self._is_most(found.weight + found.declined)
-            is_hurried = self._is_hurried(state.pending)
+            may_come = is_mending or not self._is_most(found.weight + silent)
             may_come = may_come if is_held else bool(self._schedule.visits)  # those leave no earlier model to turn to
             limit_s = self._limit_s(is_patient=(is_patient := may_come and not is_hurried))
             patient_s = stalled_s if is_patient else patient_s
@@ -164,20 +192,31 @@ class Proposer:
             is_overdue = self._waited_s >= self._judged * self._limit_s(is_patient=True)
             if has_moved:
                 stalled_s = patient_s = 0.0
-            elif (
+            elif early_s <= 0 and (
                 stalled_s >= limit_s or (is_held and is_overdue) or (is_hurried and is_idle and self._idle_s >= limit_s)
             ):
                 return found if is_held else None
             else:  # relays remember answers, so only this shows that a quorum is still there
                 await self._survey(hold_s)
-                self._waited_s += hold_s
+                self._waited_s += hold_s * (early_s <= 0 or not is_overdue)
             scorers = (
                 "sites with half of the weight" if verdict.trouble == UNSCORED else "the other sites in the average"
             )
             self.awaited = f"{scorers} to score" if is_held else "a majority of cells to hold"
-            await asyncio.sleep(began + hold_s - now())
+            self.missing = found.missing if is_held else []
+            await (self._await_news(began + hold_s) if early_s > 0 else asyncio.sleep(began + hold_s - now()))
             stalled_s += hold_s
-            hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8))
+            seldom_s = min(early_s - hold_s, (now() - first_at) / 8)  # so that a long wait takes few bytes
+            hold_s = min(
+                HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8, seldom_s * (not self._is_hurried(0)))
+            )
+
+    async def _await_news(self, until_at: float) -> None:
+        """Such as an order to finish, or a missing site that is back."""
+        peers = self._context.peers
+        down = [site for site in self.missing if not peers.is_up(site)]
+        while now() < until_at and not (self._is_hurried(0) or any(map(peers.is_up, down))):
+            await asyncio.sleep(min(until_at - now(), self._context.patience_s))
 
     async def _ask_for_scores(self, request: Assess, shift: int) -> dict[int, Assessment]:
         """Other relays may reach fewer sites than the usual ones, and that does not mean that the quorum is gone."""

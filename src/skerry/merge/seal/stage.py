@@ -13,6 +13,7 @@ from random import Random
 import msgspec
 
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats import messages as m
@@ -44,10 +45,16 @@ def gaps_before(place: int) -> float:
 
 class Sealing:
     def __init__(
-        self, context: Context, voter: Voter, store: PieceStore, assessor: Assessor, is_ordered: Callable[[], bool]
+        self,
+        context: Context,
+        voter: Voter,
+        store: PieceStore,
+        assessor: Assessor,
+        is_ordered: Callable[[], bool],
+        clock: RunClock,
     ) -> None:
         self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
-        self._assessor, self._relayer = assessor, Relayer(context)
+        self._assessor, self._relayer, self._clock = assessor, Relayer(context), clock
         self._proposer: Proposer | None = None
         self._records: dict[int, Record] = {}
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
@@ -60,7 +67,7 @@ class Sealing:
         slot = self._voter.memory.slot(SEAL_SLOT)
         for seal in (slot.decided, *(slot.accepted or ())):
             if isinstance(seal, Seal):
-                self._assessor.keep(seal.correction)
+                self._assessor.keep(seal.correction or seal.refused)
 
     async def run(self, decisions: list[Decision], align: Callable[[], Awaitable[Outcome]]) -> Seal:
         """Align, and return the decision once it is on disk. A latecomer may hear of it at any time."""
@@ -115,9 +122,11 @@ class Sealing:
             return [Waiting(AWAITS_CANDIDATE, context.names(blockers))]
         if self._assessor.awaits_trainer:
             return [Waiting("its trainer to score the correction", context.names([context.me]))]
+        own = [Waiting(f"the rows that judge the correction: it {lack}", ()) for lack in self._assessor.unread]
         what = self._proposer and self._proposer.awaited
         what = f"{what} the correction" if what else "a majority of cells to judge the correction and vote"
-        return [Waiting(what, tuple(dict.fromkeys((*context.names(self._awaited()), *down))))]
+        missing = context.names(self._proposer.missing) if self._proposer else ()
+        return [*own, Waiting(what, missing or tuple(dict.fromkeys((*context.names(self._awaited()), *down))))]
 
     def _awaited(self) -> list[int]:
         """A proposer waits for relays, a relay for members, and any other site for the proposer."""
@@ -166,7 +175,12 @@ class Sealing:
         self.began_at = now()
         context.emit("sealing")
         self._proposer = Proposer(
-            context, self._voter, weights, self._records, partial(self._is_hurried, self._is_ordered(), self.began_at)
+            context,
+            self._voter,
+            weights,
+            self._records,
+            partial(self._is_hurried, self._is_ordered(), self.began_at),
+            self._time_left_s,
         )
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))
@@ -178,6 +192,11 @@ class Sealing:
             except NoQuorum:  # it may be this site's own fault, so others go first next time
                 gaps = gaps_before(len(order)) + context.random.random()
                 self._busy_until = max(self._busy_until, now())
+
+    def _time_left_s(self) -> float:
+        """Until the deadline, which an order to finish moves as far as the cutoff."""
+        plan = self._context.plan
+        return self._clock.cutoff_s + plan.duration_s - plan.cutoff_s - self._clock.elapsed_s()
 
     def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
         """An order that came before the seal was to close aligning, and not to drop scores that are coming."""

@@ -45,8 +45,16 @@ class Findings:
         self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
         self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
         self.weight = sum(weights[site] for site in self._scorers)
-        self.declined = assessment.declined + sum(weights[site] for site in {*assessment.stand_ins} - self._scorers)
-        self.verdict = verdict(self.sums, context.plan.training.metric, list(self._standings()), self._traces.retired)
+        decliners = {*assessment.decliners, *assessment.stand_ins} - self._scorers - {*assessment.unread}
+        self.declined = sum(weights[site] for site in decliners)
+        standings = dict(self._standings())
+        self.verdict = verdict(self.sums, context.plan.training.metric, [*standings.values()], self._traces.retired)
+        answered = (self._scorers | decliners) - {*assessment.unread}
+        self.missing = [  # the sites that have shaped the average, and may yet add a score
+            site
+            for site, each in standings.items()
+            if site < len(weights) and site not in answered and (each.weight or each.traced or each.rows)
+        ]
 
     def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
         plan, shipped = self._context.plan, self.candidate if self.verdict.ships else None
@@ -63,18 +71,20 @@ class Findings:
             scorecard=card.packed(scorecard_bytes(self._context)) if card else b"",
         )
 
-    def _standings(self) -> Iterator[Standing]:
+    def _standings(self) -> Iterator[tuple[int, Standing]]:
         """The sites that a salvage goes without come after the plan's."""
         sites, traced = self._context.plan.sites, self._traces.weights()
         finishers = {*self.candidate.finishers} if self.candidate else set()
-        gossips = self._context.plan.gossip.rounds > 0
+        gossips, unread = self._context.plan.gossip.rounds > 0, {*self.assessment.unread}
+        with_gaps = unread | {each.site for each in self.sums.gaps if each.lack != "finite"}
         for site in sorted({*range(len(sites)), *traced}):
             weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, f"gone {site}")
             met = self._traces.sites.get(site, Trace()).met
             standing = Standing(weight, site in self._scorers, site in finishers, region=region, has_gossiped=gossips)
             if said := met or self._records.get(site):
                 standing = standing._replace(classes=said.classes, own_scores=said.own_scores or OwnScores())
-            yield standing._replace(rows=met.rows if met else 0, traced=traced.get(site, 0))
+            standing = standing._replace(is_unread=site in unread, has_gap=site in with_gaps)
+            yield site, standing._replace(rows=met.rows if met else 0, traced=traced.get(site, 0))
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""

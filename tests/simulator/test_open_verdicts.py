@@ -1,0 +1,117 @@
+"""While missing sites or unreadable rows could turn the verdict, the seal waits by name, and then keeps the loser."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from simulator.orders import give_order
+from simulator.plans import HOUR_S
+from simulator.stand_ins import StandInLearner
+from skerry.formats.chunks import chunks_series
+from skerry.formats.messages import Accept
+from skerry.formats.series import piece_key
+from skerry.formats.withheld import Gap, Paired, Scored
+from skerry.merge.seal.canvass import NoQuorum
+from skerry.merge.seal.proposer import Proposer
+from skerry.merge.seal.verdict import UNCOVERED
+from skerry.verify.use import use_checks
+from tests.simulator.given import sealing
+from tests.simulator.telling import contributors, run_to, status
+
+AWAY = 2
+
+
+def awaited(fleet):
+    return [each for site in (0, 1, 3) for each in status(fleet, site).waiting]
+
+
+def aligned_check(manifest):
+    checks = use_checks(manifest, manifest.withheld, None, None, trusted=False)
+    return next((each.status for each in checks if each.name == "aligned"), None)
+
+
+def without_a_site(fleet, trouble):
+    """A gain that does not cover it."""
+    fleet.loss, fleet.aligning_s = lambda passes: 0.9, lambda site: 60
+    assert fleet.run_until(lambda: len(fleet.events("averaged")) == 4, within_s=fleet.plan.duration_s)
+    heal = trouble.isolate([AWAY])
+    run_to(fleet, "proposing")
+    return heal
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_site_that_could_turn_the_verdict_is_awaited_by_name_until_the_deadline(returns):
+    with sealing(4, 4, duration_s=20 * HOUR_S) as (fleet, trouble):
+        heal = without_a_site(fleet, trouble)
+        fleet.run_for(0.9 * (fleet.plan.duration_s - fleet.now_s))
+        assert not fleet.events("sealed") and (f"site-{AWAY}",) in [each.sites for each in awaited(fleet)]
+        if not returns:
+            run_to(fleet, "finished", site=0)
+            trouble.crash(0)()
+        heal()
+        contributors(fleet)
+    manifest = fleet.finals[0].manifest
+    assert (bool(manifest.corrections), aligned_check(manifest)) == (returns, None if returns else "failed")
+    if not returns:
+        key = piece_key(chunks_series(bytes.fromhex(manifest.refused.id)), 1)
+        assert manifest.cut_short == UNCOVERED and fleet.machines[0].piece_db.values[key]
+
+
+def test_an_order_ends_the_wait():
+    with sealing(4, 4, duration_s=20 * HOUR_S) as (fleet, trouble):
+        heal = without_a_site(fleet, trouble)
+        fleet.run_for(0.5 * (fleet.plan.duration_s - fleet.now_s))
+        give_order(fleet, 0, fleet.plan.cutoff_s, quick=True)
+        assert fleet.run_until(lambda: fleet.events("sealed"), within_s=180)
+        heal()
+
+
+def test_a_refusal_is_not_proposed_again_once_the_missing_site_is_back(monkeypatch):
+    async def ask(self, request, *arguments, original=Proposer._ask):
+        if isinstance(request.request, Accept) and not failed:
+            failed.append(self)
+            heal()
+            await asyncio.sleep(600)
+        if failed and (self is not failed[0] or len(failed) == 1):
+            failed.extend([self] * (self is failed[0]))
+            raise NoQuorum
+        return await original(self, request, *arguments)
+
+    failed = []
+    monkeypatch.setattr(Proposer, "_ask", ask)
+    with sealing(4, 4) as (fleet, trouble):
+        heal = without_a_site(fleet, trouble)
+        contributors(fleet)
+    assert failed and fleet.finals[0].manifest.corrections
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_unreadable_held_out_rows_are_awaited_and_else_reported(monkeypatch, returns):
+    async def score(self, correction, *, adjusts, original=StandInLearner.score):
+        sums = await original(self, correction, adjusts=adjusts)
+        worse = replace(sums, final=Scored(2 * sums.weight), lead=Paired(-sums.weight, sums.weight))
+        return replace(sums, gaps=(Gap(self._site, "heldout"),)) if are_away else replace(sums, heldout=worse)
+
+    are_away = True
+    monkeypatch.setattr(StandInLearner, "score", score)
+    with sealing(8, 4) as (fleet, _):
+        run_to(fleet, "proposing")
+        fleet.record(fleet.machines[0], "FAULT files")
+        fleet.run_for(400)
+        assert not fleet.events("sealed") and any("site_heldout()" in each.what for each in awaited(fleet))
+        are_away = not returns
+        contributors(fleet)
+        if returns:
+            fleet.loss = lambda passes: 2  # for the checkers, as those rows have shown
+    manifest = fleet.finals[0].manifest
+    assert (bool(manifest.corrections), aligned_check(manifest)) == (not returns, None if returns else "not checked")
+    assert not manifest.withheld.is_gain_clear
+
+
+@pytest.mark.parametrize(("passes", "check"), [((), "failed"), ((1000,), None)])
+def test_verify_fails_an_average_without_a_rival_and_not_one_that_won(passes, check):
+    with sealing(4, 4, passes=lambda site: passes) as (fleet, _):
+        fleet.loss = lambda passes: 1.1
+        contributors(fleet)
+    assert aligned_check(fleet.finals[0].manifest) == check
