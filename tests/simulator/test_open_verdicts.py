@@ -28,7 +28,7 @@ def awaited(fleet):
 
 def aligned_check(manifest):
     checks = use_checks(manifest, manifest.withheld, None, None, trusted=False)
-    return next((each.status for each in checks if each.name == "aligned"), None)
+    return next((each.status for each in checks if each.name == "judged"), None)
 
 
 def without_a_site(fleet, trouble):

@@ -352,3 +352,24 @@ def test_rounded_readings_of_a_turbine_that_stands_still_are_no_copies(rows, dec
     features, is_stopped = torch.randn(rows, 4) * torch.tensor([1, 5, 300, 2]), torch.rand(rows) < 0.15
     features[is_stopped, 2:] = 0
     assert not cut_of(Rows(features.round(decimals=decimals), is_stopped.long()), checks_copies=True).doubt
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        pytest.param(lambda number, x, y: (x, y, 1_790_000_000 + 600 * number), id="time"),
+        pytest.param(lambda number, x, y: (x, y, f"{number}.csv"), id="name"),
+        pytest.param(lambda number, x, y: (x, y, number % 3), id="turbine"),
+        pytest.param(lambda number, x, y: {"label": y, "readings": x}, id="dict"),
+    ],
+)
+def test_rows_are_withheld_and_each_fault_trains_though_the_label_is_not_last(row):
+    labels = torch.zeros(4000, dtype=torch.long)
+    for spell in range(4):
+        labels[500 + 900 * spell :][:60] = 1 + spell
+    readings = torch.randn(4000, 8, generator=torch.Generator().manual_seed(0))
+    data = Subset(list(map(row, range(4000), readings, labels)), range(4000))
+    for site in range(6):
+        cut = cut_of(data, site=site, sites=6)
+        assert min(len(cut.steering), len(cut.judging)) > 100
+        assert labels[cut.untrained].bincount(minlength=5)[1:].max() <= 24

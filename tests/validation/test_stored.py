@@ -140,6 +140,18 @@ def test_turbines_that_were_renamed_do_not_score_the_parent(tmp_path):
     assert site.parent_has_seen
 
 
+@pytest.mark.parametrize("turbines", [1, 3])
+def test_the_rows_of_rotated_logs_keep_their_uses(tmp_path, turbines):
+    log, site = log_of(8000, turbines), Site(tmp_path)
+    log["x"][:, 0], is_old = np.arange(len(log["x"])), log["time"] < 0.75 * log["time"].max()
+    cut = site.cut(data := as_file(lines_of(log, is_old), tmp_path))
+    had_trained, had_judged = states_of(data, trained(data, cut)), states_of(data, cut.judging)
+    site.next_run()
+    cut = site.cut(data := as_file(log | {"turbine": log["turbine"] + 100 * is_old}, tmp_path))
+    judging = states_of(data, cut.judging)
+    assert judging > had_judged and judging.isdisjoint(had_trained) and not site.parent_has_seen
+
+
 def test_a_damaged_record_gives_the_same_cut_and_claims_nothing(site):
     found = site.start(range(1000))
     site.settings["record"].path.write_text("{")

@@ -138,3 +138,19 @@ def test_where_only_held_out_rows_have_scored_the_parent_they_are_quoted(judge):
     sites, hooks = [faults(0, [0.4, 0.3, 0.3])], {"site_heldout": lambda _: faults(1, [0.4, 0.3, 0.3])}
     [found], [beside] = (judge(sites, KNOWS_ALL, KNOWS_ALL, parent=each, **hooks) for each in (None, KNOWS_ALL))
     assert "100.0% against 100.0%" in checks_of([replace(found, heldout=beside.heldout)])["parent"].detail
+
+
+def test_a_large_target_does_not_hide_that_a_small_one_has_got_worse(judge):  # noqa: F811
+    sites = [turbine(seed, 5) for seed in range(4)]
+    sites = [Rows(each.features, torch.cat([1000 * each.labels, each.labels], 1)) for each in sites]
+    parent, spoiled = linear([[4950.0], [5]]), linear([[5000.0], [3]])
+    assert checks_of(judge(sites, spoiled, spoiled, parent))["parent"].status == "failed"
+    assert checks_of(judge(sites, parent, parent, spoiled))["parent"].status == "passed"
+
+
+@pytest.mark.parametrize(("missed", "status"), [(2, "passed"), (40, "failed")])
+def test_two_missed_rows_of_a_quiet_week_do_not_show_that_a_model_is_useless(judge, missed, status):  # noqa: F811
+    tally = Tally("classes", [[10_000, 0, 0], [10_000, missed, 0]])
+    heldout = {"rows": 10_000 + missed, TALLY: to_builtins(tally), **tally.scores()}
+    found = judge([faults(0, [0.9, 0.05, 0.05])], KNOWS_ALL, KNOWS_ALL)
+    assert checks_of(found, heldout)["constant"].status == status

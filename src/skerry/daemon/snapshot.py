@@ -14,7 +14,7 @@ from skerry.formats.messages import Readiness
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores, with_exclusions
+from skerry.formats.scorecard import TOO_FEW_SITES, Scorecard, Suspect, WithheldScores, with_exclusions
 from skerry.formats.setbacks import setbacks
 from skerry.formats.status import SiteStatus
 from skerry.formats.suspects import by_accuracy, by_errors, by_rollbacks
@@ -104,8 +104,17 @@ def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Sna
     known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
     if (scores := next(known, None)) is None:
         scores = with_exclusions(pooled_report(_pooled(reports), plan.training, names), _excluded(sealed, reports))
+        if scores and not speak_for_fleet(plan, sealed, {each.site.site for each in reports if each.withheld}):
+            return msgspec.structs.replace(scores, beats_constant=None, trails_parent=None, unchecked=(TOO_FEW_SITES,))
     card = scorecard_of(plan, sealed, reports) if any(each.evidence for each in reports) else None
     return msgspec.structs.replace(scores, trails_parent=True) if scores and card and setbacks(card) else scores
+
+
+def speak_for_fleet(plan: Plan, manifest: Manifest | None, sites: Collection[str]) -> bool:
+    """Whether these have most of the weight. The best constant of a few sites is not the fleet's."""
+    if not manifest:
+        return 2 * len(sites) > len(plan.sites)
+    return sum(each.weight if each.site in sites else -each.weight for each in manifest.contributors) > 0
 
 
 def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> Scorecard | None:

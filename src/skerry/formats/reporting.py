@@ -23,7 +23,8 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
     if not (card and shown and shown.final):
         return None
     metric, tally, family = shown.headline(chosen), shown.reweighted(shown.final), shown.beside_parent
-    beats = shown.final.tally.beats_constant(shown.rows, shown.effective_rows) if shown.final.tally else None
+    own = shown.final.tally
+    beats = own.beats_constant(shown.rows, shown.effective_rows, shown.class_rows) if own else None
     trails = [_trails_parent(each.beside_parent, chosen) for each in (sums, heldout) if each]
     is_own = bool(chosen and (shown.own_weight or metric != chosen))  # the outputs may then mean something else
     trails += [True] * bool(setbacks(card))

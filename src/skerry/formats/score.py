@@ -18,6 +18,7 @@ Scores = Mapping[str, Any]
 IN_POINTS = ("accuracy", "balanced_accuracy", "r2")  # up to 100; a fleet is held to within 2 of its baseline in each
 TALLY, TALLY_ASIDE = "tally", "tally_aside"  # only release 0.7.0 wrote the second, which judges nothing
 BREACH = "constraint_breach"  # only of a model that `project` would move, by this share of a tensor's norm
+UNCOUNTED = "uncounted"  # why a site's scores are in none of the fleet's
 _LABELS = {"accuracy": "Accuracy", "balanced_accuracy": "Balanced accuracy", "r2": "100 x R²", "f1": "F1"}
 _AN_ERROR = re.compile(r"loss|err|mse|mae|mape|nll|perplexity|brier|residual", re.IGNORECASE)
 
@@ -90,6 +91,7 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
 
     If some site found that the task's loss is its only score, that holds for all. Quiet rows may not show it.
     """
+    of_sites = [scores for scores in of_sites if UNCOUNTED not in scores]
     of_sites = [scores for scores in of_sites if scores.keys() - {BREACH} == {"rows", "loss"}] or of_sites
     pooled: dict[str, Any] = {"rows": sum(scores["rows"] for scores in of_sites)}
     for name in {name: None for scores in of_sites for name in numbers(scores)}:

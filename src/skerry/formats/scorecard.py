@@ -17,6 +17,7 @@ from skerry.formats.score import Metric
 FEW = 5  # lines or names that are always kept
 RECALL, FALSE_ALARMS, PR_AUC = Metric("recall", "higher"), Metric("false_alarms", "lower"), Metric("pr_auc", "higher")
 ROUGH_POINTS = 5.0  # an estimate that can be further off is shown and compared only by its bounds
+TOO_FEW_SITES = "these scores are not the fleet's, since sites with half of the weight or more have sent none"
 
 Span = tuple[float, float]
 

@@ -20,6 +20,7 @@ MOST_POOLED = 64  # classes, flags or targets whose sums a site sends, so that t
 MOST_CLASSES = 4 * MOST_POOLED  # in the seal's sums. Any more share columns
 CLEARLY = 2.0  # standard errors
 LEAST_ROWS = 32  # fewer cannot show that a model is of no use
+LEAST_FAULTS = 16  # nor can rows of which fewer differ from the usual
 LEAST_R2, MOST_LUCK = 1.0, 10.0  # in points
 
 Floats = NDArray[np.float64]
@@ -64,6 +65,13 @@ class Tally(Struct, frozen=True, array_like=True):
         slopes: Floats = 100 * each / np.maximum(sides, 1) / max(1, np.count_nonzero(sides))
         return slopes
 
+    def r2_slopes(self) -> Floats:
+        """The points of R² that a unit of each target's squared errors costs."""
+        sums = np.array(self.sums)
+        varies = (spread := _spread(sums)) > LEAST_VARIANCE * sums[4]
+        slopes: Floats = 100 / np.where(varies, spread, np.inf) / max(1, varies.sum())
+        return slopes
+
     def constant(self) -> "Tally":
         """Of the best prediction that is the same for all of these rows. Its absolute error is unknown."""
         sums = np.array(self.sums)
@@ -76,21 +84,25 @@ class Tally(Struct, frozen=True, array_like=True):
             sums[1], sums[2] = _spread(sums).clip(0), np.nan
         return Tally(self.kind, sums.tolist())
 
-    def beats_constant(self, rows: int, effective_rows: float = math.inf) -> bool | None:
+    def beats_constant(self, rows: int, effective_rows: float = math.inf, counts: "Tally | None" = None) -> bool | None:
         """By more than luck, or None if these rows cannot tell. Rows of unequal weight are in effect fewer.
 
-        A model may give up accuracy for rare classes, so the balanced accuracy counts too.
+        A model may give up accuracy for rare classes, so the balanced accuracy counts too. If these sums are weighted,
+        `counts` has the rows of each class, or of each flag that is up.
         """
         ours, constant, sums = self.scores(), self.constant().scores(), np.array(self.sums)
         if rows < LEAST_ROWS or constant.get("accuracy", 0) > 100 - 1e-9:
             return None
         if self.kind == "quantities":
             return ours["r2"] > LEAST_R2 if "r2" in ours else None
-        counts, values = (sums[1], 1) if self.kind == "classes" else (sums[1::2].ravel(), sums.shape[1])
-        shares, tries = counts[counts > 0] / counts.sum(), values * min(rows, effective_rows)
+        up = np.array(counts.sums[0]) if counts else sums[1]
+        unusual = up.sum() - up.max() * (self.kind == "classes")
+        sizes, values = (sums[1], 1) if self.kind == "classes" else (sums[1::2].ravel(), sums.shape[1])
+        shares, tries = sizes[sizes > 0] / sizes.sum(), values * min(rows, effective_rows)
         tries_of = {"accuracy": tries, "balanced_accuracy": tries * len(shares) ** 2 / (1 / shares).sum()}
         luck = {name: math.sqrt(constant[name] * (100 - constant[name]) / count) for name, count in tries_of.items()}
-        return any(ours[name] - constant[name] > min(MOST_LUCK, CLEARLY * luck[name]) for name in luck)
+        beats = any(ours[name] - constant[name] > min(MOST_LUCK, CLEARLY * luck[name]) for name in luck)
+        return None if not beats and unusual < LEAST_FAULTS else beats
 
 
 def _class_scores(sums: Floats) -> dict[str, Any]:

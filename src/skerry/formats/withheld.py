@@ -72,6 +72,7 @@ class Scored(Struct, frozen=True, array_like=True):
     changes: Tally | None = None  # the squared weights of the rows that only one gets right, as in `Tally.slopes`
     own: float = 0.0  # the headline, where the task computes that
     own_excess: Paired = Paired()
+    by_target: Tally | None = None  # of several quantities: the totals and the squares of each one's `excess`
 
     def __add__(self, other: "Scored") -> "Scored":
         return Scored(
@@ -81,6 +82,7 @@ class Scored(Struct, frozen=True, array_like=True):
             _either(self.changes, other.changes),
             self.own + other.own,
             self.own_excess + other.own_excess,
+            _either(self.by_target, other.by_target),
         )
 
 
@@ -222,7 +224,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         average = self.average and Scored(self.average.loss, self.average.tally, own=self.average.own)
         parent = self.parent
         if parent and (pairs := self.parent_to_average):
-            parent = replace(parent, excess=pairs.excess, changes=pairs.changes, own_excess=pairs.own_excess)
+            parent = replace(pairs, tally=parent.tally)
         sites = tuple(each.without_candidate() for each in self.by_site)
         made = self.made and Tally("classes", [[0] * len(self.made.sums[0]), *self.made.sums[1:]])
         nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), made=made)
@@ -247,11 +249,15 @@ class Withheld(Struct, frozen=True, array_like=True):
         return Tally("classes", (np.array((model.tally + self.wanted.times(0)).sums) * self._factors(model)).tolist())
 
     def lead_over(self, model: Scored | None, metric: Metric, *, is_own: bool = False) -> Paired:
-        """The final model's. It is in points where the metric follows from the classes' recalls."""
+        """The final model's. It is in points where the metric follows from the classes' recalls, or from several R²."""
         if not (model and self.final):
             return Paired()
         if is_own:
             return model.own_excess
+        if metric.name == "r2" and model.tally and model.by_target:
+            totals, squares = np.array(model.by_target.sums)
+            points = model.tally.r2_slopes()[: len(totals)]
+            return Paired(float(points @ totals), float(points @ np.sqrt(squares)) ** 2)  # targets may err together
         ours, theirs = self.reweighted(self.final), self.reweighted(model)
         if not (metric.name in OF_RECALLS and ours and theirs and model.changes and metric.name in ours.scores()):
             return model.excess

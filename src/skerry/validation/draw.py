@@ -76,18 +76,25 @@ def draw(structure: Structure, before: Uses, rules: Rules) -> Uses:
     kinds, new = structure.kinds, np.flatnonzero(before == NEW)
     counts = np.bincount(kinds)
     should_judge = counts * SHARE >= 1 if structure.has_classes else counts < 0
+    others = () if by_groups(structure, rules.withhold) else structure.others  # one of them may name the group
     best: tuple[tuple[float, ...], Uses] | None = None
     for rank, uses in _draws(structure, before, new, rules):
-        lost = np.bincount(kinds[uses != TRAINS], minlength=len(counts)) / np.maximum(counts, 1)
-        lost[(lost < 1) & (counts * SHARE < 1)] = 0
+        lost, *lost_of_others = (max(0.0, _most_lost(each, uses) - MOST_LOST) for each in (kinds, *others))
         is_judged = np.bincount(kinds[uses == JUDGES], minlength=len(counts)) > 0
-        flaws = max(0.0, lost.max() - MOST_LOST), rank, int((should_judge & ~is_judged).sum())
+        flaws = lost, rank, int((should_judge & ~is_judged).sum()), sum(lost_of_others)
         if best is None or flaws < best[0]:
             best = flaws, uses
-        if not (flaws[0] or flaws[2]) or (not best[0][0] and best[0][1] < rank):
+        if not (lost or any(flaws[2:])) or (not best[0][0] and best[0][1] < rank):
             break
     assert best is not None
     return best[1]
+
+
+def _most_lost(kinds: Indexes, uses: Uses) -> float:
+    """The largest share of a kind that does not train."""
+    counts = np.bincount(kinds)
+    lost = np.bincount(kinds[uses != TRAINS], minlength=len(counts)) / np.maximum(counts, 1)
+    return float(np.where((lost < 1) & (counts * SHARE < 1), 0, lost).max())
 
 
 def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> Iterator[tuple[int, Uses]]:

@@ -3,7 +3,7 @@
 import math
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from numbers import Real
 from typing import Any
@@ -74,13 +74,21 @@ class Reader:
     def keys(self, indexes: Indexes, within_s: float = math.inf) -> Keys:
         return np.concatenate([np.zeros(0, np.uint64), *map(keys_of, self.chunks(indexes, within_s))])
 
-    def last_parts(self) -> NDArray[Any] | None:
-        """Of all rows, without reading the others, if they are in memory."""
-        tensors = getattr(self.whole, "tensors", None) or [getattr(self.whole, "labels", None)]
-        if not (self.is_array and isinstance(tensors[-1], Tensor)):
+    def column(self, part: int) -> NDArray[Any] | None:
+        """That part of all rows, without reading the others, if they are in memory."""
+        tensors = getattr(self.whole, "tensors", None) or [None, getattr(self.whole, "labels", None)]
+        if not (self.is_array and len(tensors) == len(self.parts) and isinstance(tensors[part], Tensor)):
             return None
-        last = _numbers(tensors[-1])
-        return (last if self.chosen is None else last[self.chosen]).reshape(self.rows, -1)
+        found = _numbers(tensors[part])
+        return (found if self.chosen is None else found[self.chosen]).reshape(self.rows, -1)
+
+    @property
+    def has_keys(self) -> bool:
+        """Whether rows are dicts, whose order says nothing."""
+        for index in range(0 if self.is_array else min(self.rows, CHUNK_ROWS)):
+            with suppress(Exception):
+                return isinstance(self.whole[index], Mapping)
+        return False
 
     def _batch(self, indexes: Indexes) -> list[Any]:
         chosen = torch.from_numpy(indexes if self.chosen is None else self.chosen[indexes])

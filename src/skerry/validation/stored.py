@@ -3,6 +3,8 @@
 import zlib
 from base64 import b64decode
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -10,12 +12,14 @@ import numpy as np
 from msgspec import Struct
 
 from skerry.formats.plan import Withhold
-from skerry.validation.draw import NEW, TRAINS, Uses
+from skerry.validation.draw import JUDGES, NEW, TRAINS, Uses
 from skerry.validation.marks import Marks, stride_of
 from skerry.validation.reading import COPY_BITS, Indexes, Reader
 from skerry.validation.structure import Structure
 
 _USES_OF_0_7 = np.dtype([("key", "<u8"), ("use", "u1"), ("listed", "u1")])
+
+FEWEST_STRAYS = 2  # marked rows that are met where they do not belong. One may be a copy
 
 
 class Series(Struct):
@@ -91,8 +95,12 @@ def past_of(cut: StoredCut, reader: Reader, structure: Structure) -> Past:
             if not cut.is_by_groups or TRAINS in series.uses:
                 found[(times < series.starts[0]) | (times > series.last)] = NEW
             uses[members[name]] = found
-        may_be_renamed = len(known) < len(cut.by_name) and (uses == NEW).any()
-        return Past(uses, not (may_be_renamed and marks.found(reader, np.flatnonzero(uses == NEW))))
+        if len(known) < len(cut.by_name) and (uses == NEW).any() and marks.found(reader, np.flatnonzero(uses == NEW)):
+            return Past(uses, False)  # they were renamed
+        strays = (marks.found(reader, rows) for use in (NEW, JUDGES) if len(rows := np.flatnonzero(uses == use)))
+        if sum(old[then] > uses[now] for some in strays for then, now in some) < FEWEST_STRAYS:
+            return Past(uses, True)
+        return Past(uses, False) if cut.is_by_groups else _rotated(uses, old, members, partial(marks.found, reader))
     if marks.hold(reader, 0):
         uses[: len(old)] = old[: reader.rows]
         return Past(uses, True)
@@ -104,6 +112,20 @@ def past_of(cut: StoredCut, reader: Reader, structure: Structure) -> Past:
             uses[first:end] = old[first + shift : end + shift]
             return Past(uses, True)
     return Past(uses, not met)
+
+
+def _rotated(
+    uses: Uses, old: Uses, members: dict[str, Indexes], found: Callable[[Indexes], list[tuple[int, int]]]
+) -> Past:
+    """When logs are rotated, a name's rows go to a new name, or to another old one. They keep their order and uses."""
+    for rows in members.values():
+        met = found(rows)
+        if any(old[then] > uses[now] for then, now in met):
+            if len(shifts := {then - now for then, now in met}) > 1:
+                return Past(uses, False)
+            places = rows + shifts.pop()
+            uses[rows] = np.where((places >= 0) & (places < len(old)), old[places.clip(0, len(old) - 1)], NEW)
+    return Past(uses, True)
 
 
 def _members(structure: Structure) -> dict[str, Indexes]:

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -32,6 +33,7 @@ class Structure:
     names: tuple[str, ...] = ()  # of the groups, if `read_rows` knows them. Others are series of windows
     times: NDArray[np.float64] | None = None
     is_group_a_feature: bool = False  # so the model must meet each
+    others: Sequence[Indexes] = ()  # its kinds by its other parts, any of which may be the label. None may be lost
 
 
 class _Overlap(NamedTuple):
@@ -45,19 +47,24 @@ class _Overlap(NamedTuple):
 def structure_of(reader: Reader) -> Structure:
     if isinstance(reader.whole, FileRows):
         return _of_files(reader, reader.whole)
-    overlap, labels, groups = _overlap(reader), None, None
-    has_labels = len(reader.parts) > 1 and reader.parts[-1].size <= MOST_LABELS
+    overlap, groups, parts, last = _overlap(reader), None, reader.parts, len(reader.parts) - 1
+    small = [at for at, part in enumerate(parts) if last and part.size <= (MOST_LABELS if at == last else 1)]
+    columns: dict[int, NDArray[Any]] = {}
     with suppress(Exception):
-        labels = reader.last_parts() if has_labels else None
-    wants_labels = has_labels and labels is None
-    if wants_labels or (overlap and reader.rows * reader.width <= MOST_COMPARED_VALUES):
+        columns = {at: column for at in small if (column := reader.column(at)) is not None}
+    wanted = [at for at in small if at not in columns]
+    if wanted or (overlap and reader.rows * reader.width <= MOST_COMPARED_VALUES):
         with suppress(TooSlow):
-            read, groups = _scanned(reader, reader.parts[-1].size * wants_labels, overlap)
-            labels = read if wants_labels else labels
+            read, groups = _scanned(reader, wanted, overlap)
+            columns |= read
     if reader.chosen is not None and (np.diff(reader.chosen) != 1).any():
         groups = None  # a window that is missing looks like the end of a series
-    is_whole = has_labels and reader.parts[-1].dtype.kind != "f"
-    return Structure(reader.rows, *_kinds(reader.rows, labels, is_whole), overlap.window if overlap else 1, groups)
+    found = {at: _kinds(reader.rows, columns[at], parts[at].dtype.kind != "f") for at in sorted(columns)}
+    kinds, has_classes = found.pop(last, _kinds(reader.rows, None, False))
+    others = [each for each, are_classes in found.values() if are_classes and each.any()]
+    if others and not (has_classes and kinds.any()) and (reader.has_keys or parts[last].dtype.kind != "f"):
+        kinds, has_classes = others.pop(), True  # the last part is a time, a name or the readings
+    return Structure(reader.rows, kinds, has_classes, overlap.window if overlap else 1, groups, others=others)
 
 
 def _of_files(reader: Reader, files: FileRows) -> Structure:
@@ -90,7 +97,9 @@ def _kinds(rows: int, labels: NDArray[Any] | None, is_whole: bool) -> tuple[Inde
         by_rarity = labels[:, np.argsort(labels.sum(0), kind="stable")] == 1
         return np.where(by_rarity.any(1), by_rarity.argmax(1) + 1, 0), True
     last = np.nan_to_num(labels[:, -1].astype(np.float64) if labels.dtype == bool else labels[:, -1])
-    if labels.shape[1] == 1 and len(levels := np.unique(last)) <= (MOST_CLASSES if is_whole else MOST_LEVELS):
+    levels, counts = np.unique(last, return_counts=True)
+    do_recur = is_whole and 2 * (counts == 1).sum() <= rows  # a time or an index is no class
+    if labels.shape[1] == 1 and len(levels) <= (MOST_CLASSES if do_recur else MOST_LEVELS):
         return np.searchsorted(levels, last), True
     if rows * TAIL < FEWEST_IN_TAIL:
         return np.zeros(rows, np.int64), False
@@ -121,14 +130,18 @@ def _overlap(reader: Reader) -> _Overlap | None:
     return _Overlap(math.ceil(len(places) / step), tuple(places[:-step].ravel()), tuple(places[step:].ravel()))
 
 
-def _scanned(reader: Reader, labels: int, overlap: _Overlap | None) -> tuple[NDArray[Any], Indexes | None]:
-    """The last so many values of each row, and the number of its series."""
+def _scanned(
+    reader: Reader, wanted: list[int], overlap: _Overlap | None
+) -> tuple[dict[int, NDArray[Any]], Indexes | None]:
+    """Those parts of each row, and the number of its series."""
+    bounds = np.cumsum([0, *(part.size for part in reader.parts)])
     ends, breaks, tail = [], [], np.zeros(len(overlap.later) if overlap else 0, np.float32)
     for values in reader.chunks(np.arange(reader.rows), READING_S):
-        ends.append(values[:, reader.width - labels :].copy())
+        ends.append({at: values[:, bounds[at] : bounds[at + 1]].copy() for at in wanted})
         if overlap:
             bits = values.view(np.uint32)  # so that a gap equals itself
             tails = np.concatenate([tail.view(np.uint32)[None], bits[:, overlap.later]])
             breaks.append((tails[:-1] != bits[:, overlap.earlier]).any(1))
             tail = tails[-1]
-    return np.concatenate(ends), np.concatenate([[0], np.concatenate(breaks)[1:].cumsum()]) if overlap else None
+    read = {at: np.concatenate([each[at] for each in ends]) for at in wanted}
+    return read, np.concatenate([[0], np.concatenate(breaks)[1:].cumsum()]) if overlap else None

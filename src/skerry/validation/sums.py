@@ -71,6 +71,7 @@ class Summing:
                 guessed.changes(name, other) if guessed and name != other else None,
                 weight * own[0] if has_own else 0.0,
                 self._own_excess(own, tried[other].own) if has_own else Paired(),
+                guessed.by_target(name, other) if guessed and name != other else None,
             )
 
         models = {name: scored(name, "final") for name in tried}
@@ -173,6 +174,7 @@ class _Guessed:
         self.shares = shares[kept] / shares[kept].mean()
         self.errors = _Errors({name: each[kept] for name, each in errors.items()}, self.shares, summing.repeats)
         tame = _is_tame(least[kept]) if kind == "quantities" and kept.any() else kept[kept]
+        self._tame = kept.nonzero()[:, 0][tame]
         power = 0.5 if summing.chosen and summing.chosen.name == "mae" else 1
         compared = {name: each[tame] ** power for name, each in self.errors.by_model.items()}
         self.compared = _Errors(compared, self.shares[tame], summing.repeats)
@@ -196,6 +198,19 @@ class _Guessed:
     def widths(self) -> tuple[int, ...]:
         found = [each.classes or each.targets.shape[1] for each in self._guesses["average"]]
         return () if self._kind == "quantities" else tuple(sorted({min(found), max(found)}))
+
+    def by_target(self, name: str, other: str) -> Tally | None:
+        """R² counts each target in its own variance, so the errors of the largest must not drown the others'."""
+        widths = {each.targets.shape[1] for each in self._guesses[name]}
+        if self._kind != "quantities" or len(widths) > 1 or widths == {1}:
+            return None
+        step = math.ceil(widths.pop() / MOST_POOLED)
+        theirs, ours = (
+            torch.cat([(batch.guesses - batch.targets)[:, ::step].square() for batch in self._guesses[each]])
+            for each in (name, other)
+        )
+        more = (self._weights[:, None] * (theirs - ours).nan_to_num(0, 1e100, -1e100))[self._tame]
+        return Tally("classes", [more.sum(0).tolist(), (self._summing.repeats * more.square().sum(0)).tolist()])
 
     def changes(self, name: str, other: str) -> Tally | None:
         """A tally of made-up guesses, which are right just where only one of the two models is."""

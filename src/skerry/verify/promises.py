@@ -9,7 +9,7 @@ from skerry.fleet.cells import KEEPERS
 from skerry.fleet.units import format_bytes
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.formats.score import IN_POINTS, Metric, shown
+from skerry.formats.score import IN_POINTS, Metric, Scores, shown
 from skerry.formats.status import SiteStatus
 from skerry.verify import record
 from skerry.verify.record import RunRecord, SiteRecord
@@ -137,6 +137,16 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
     metrics = [metric for metric in shown(best, run.plan.training.metric) if metric.name in ours]
     if not metrics:
         return unchecked(5, "accuracy", "the task has no held-out rows, or no score")
+    metrics = metrics[:1] if metrics[0] == run.plan.training.metric else metrics
+    models = [each.get("score", {}) for each in baseline.get("attempts", ())]
+    if models and all(_gaps(metrics, each, best)[1] for each in models) and best.keys() <= models[0].keys():
+        best = models[0]  # each figure is another model's, and none of them has all
+    lines, problems = _gaps(metrics, ours, best)
+    return judged(5, "accuracy", problems, "; ".join(lines))
+
+
+def _gaps(metrics: Sequence[Metric], ours: Scores, best: Scores) -> tuple[list[str], list[str]]:
+    """A line for each metric, and another for each that is too far behind."""
     lines, problems = [], []
     for metric in metrics:
         value, target = metric.of(ours), float(best[metric.name])
@@ -146,7 +156,7 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
         is_judged = metric.name in IN_POINTS or len(metrics) == 1
         if is_judged and not (gap := metric.merit(target) - metric.merit(value)) <= most_gap(metric, target):
             problems.append(f"{lines[-1]}, a gap of {gap:{'.2f' if metric.name in IN_POINTS else '.3g'}}")
-    return judged(5, "accuracy", problems, "; ".join(lines))
+    return lines, problems
 
 
 def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) -> Iterator[Check]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
-from skerry.formats.scorecard import FEW, Scorecard, WithheldScores
+from skerry.formats.scorecard import FEW, TOO_FEW_SITES, Scorecard, WithheldScores
 from skerry.formats.setbacks import setbacks
 from skerry.verify.verdict import USE, Check, judged, unchecked
 from skerry.verify.wording import (
@@ -51,9 +51,9 @@ def use_checks(
         unlike = manifest.unlike_parent and unchecked(USE, "parent", UNLIKE.format(manifest.unlike_parent))
         checks.append(unlike or _parent(manifest.parent, withheld, card, sealed))
     if manifest.is_unjudged:
-        checks.append(judged(USE, "aligned", [describe_fallback(manifest)], ""))
+        checks.append(judged(USE, "judged", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
-        checks.append(unchecked(USE, "aligned", "; ".join(withheld.unchecked)))
+        checks.append(unchecked(USE, "judged", "; ".join(withheld.unchecked)))
     if share := (heldout or {}).get(BREACH):
         problem = (
             f"the task's project(model) would move a tensor by {share:.1%} of its norm: the average of the sites' "
@@ -81,6 +81,8 @@ def _parent(
     name: str | None, withheld: WithheldScores | None, card: Scorecard | None, sealed: Scorecard | None
 ) -> Check:
     """The seal may have heard from sites that the `card` lacks, and weighs them by their size."""
+    if withheld and TOO_FEW_SITES in withheld.unchecked:
+        return unchecked(USE, "parent", TOO_FEW_SITES)
     found = (setbacks(card) or setbacks(replace(sealed or card, labels=card.labels))) if card else []
     line = describe_parent(withheld) if withheld and withheld.trails_parent is not None else ""
     if found or (withheld and withheld.trails_parent):

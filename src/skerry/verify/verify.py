@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.site_model import leftover_models, read_site_model
-from skerry.daemon.snapshot import Snapshot, scorecard_of, suspects_of, withheld_scores
+from skerry.daemon.snapshot import Snapshot, scorecard_of, speak_for_fleet, suspects_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SETTINGS_FILE, SITE_MODEL_FILE, SITES_DIR, Bundle, file_digest
 from skerry.fleet.state_owner import STATE_DIR
@@ -154,8 +154,9 @@ def _verify_fetched(folder: FetchedFolder) -> Verdict:
     gaps = {site.name: "no answer to `fetch`" for site in plan.sites if site.name not in snapshots}
     gaps |= {name: f"no model when `fetch` asked (phase {each.site.phase})" for name, each in snapshots.items()}
     reports = list(snapshots.values()) if model.manifest.stage == "final" else []
-    scores = [each.score for each in reports if each.score]
-    return _verdict("fetched", checks, model, gaps, pooled_scores(scores), plan, reports)
+    scores = {each.site.site: each.score for each in reports if each.score}
+    heldout = pooled_scores([*scores.values()]) if speak_for_fleet(plan, model.manifest, scores) else None
+    return _verdict("fetched", checks, model, gaps, heldout, plan, reports)
 
 
 def _check_stored(run: RunRecord, final: Model, sums: list[CellSum]) -> Check:
