@@ -361,6 +361,10 @@ def test_rounded_readings_of_a_turbine_that_stands_still_are_no_copies(rows, dec
         pytest.param(lambda number, x, y: (x, y, f"{number}.csv"), id="name"),
         pytest.param(lambda number, x, y: (x, y, number % 3), id="turbine"),
         pytest.param(lambda number, x, y: {"label": y, "readings": x}, id="dict"),
+        pytest.param(lambda number, x, y: (x, y, x[0].exp()), id="weight"),
+        pytest.param(
+            lambda number, x, y: {"ids": x[number % 4 :], "label": y, "mask": x[number % 4 :] > -9}, id="text"
+        ),
     ],
 )
 def test_rows_are_withheld_and_each_fault_trains_though_the_label_is_not_last(row):

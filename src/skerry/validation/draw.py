@@ -132,12 +132,14 @@ def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> It
         )
         blocks = _blocks(units, judging, steering, gaps, math.ceil(margin / unit), random.random(MOST_BLOCKS))
         drawn = np.concatenate([blocks.repeat(unit), np.full(len(new) % unit, TRAINS, np.uint8)])
-        if structure.has_classes and unit == 1 and len(new):
-            mended = done(new, _with_each_class(drawn, structure.kinds[new], sizes, margin, rules, random))
-            # Windows whose classes change often would need gaps around too many small blocks.
-            if not margin or (mended[new] != TRAINS).sum() <= 1.5 * max(sum(sizes), (drawn != TRAINS).sum()):
-                yield 1, mended
-        yield 1, done(new, drawn)
+        for kinds in (*[structure.kinds] * structure.has_classes, None, *structure.others):
+            if kinds is None:
+                yield 1, done(new, drawn)
+            elif unit == 1 and len(new):
+                mended = done(new, _with_each_class(drawn, kinds[new], sizes, margin, rules, random))
+                # Windows whose classes change often would need gaps around too many small blocks.
+                if not margin or (mended[new] != TRAINS).sum() <= 1.5 * max(sum(sizes), (drawn != TRAINS).sum()):
+                    yield 1, mended
 
 
 def _sizes(new: int, rows: int, judges: int, rules: Rules) -> _Sizes:

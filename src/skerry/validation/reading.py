@@ -63,13 +63,24 @@ class Reader:
                     values[: len(row) - 1], values[-1:] = row[:-1][: self.width], row[-1]
         return found
 
-    def chunks(self, indexes: Indexes, within_s: float = math.inf) -> Iterator[Values]:
+    def small_parts(self, parts: list[int], indexes: Indexes) -> Values:
+        """Only these, of rows whose others may differ in size. Each is cut or padded at its start."""
+        found = np.zeros((len(indexes), sum(self.parts[at].size for at in parts)), np.float32)
+        for values, index in zip(found, indexes.tolist(), strict=True):
+            row, end = self._parts(index), 0
+            for at in parts if len(row) == len(self.parts) else ():
+                end += (size := self.parts[at].size)
+                values[end - min(size, row[at].size) : end] = row[at].ravel()[-size:]
+        return found
+
+    def chunks(self, indexes: Indexes, within_s: float = math.inf, parts: list[int] | None = None) -> Iterator[Values]:
         """Raises `TooSlow` as soon as a Dataset's own code is seen to need longer."""
         size, began_s = math.ceil(CHUNK_VALUES / self.width) if self.is_array else CHUNK_ROWS, time.monotonic()
         for first in range(0, len(indexes), size):
             if not self.is_array and time.monotonic() - began_s > within_s * max(FIRST_LOOK, first / len(indexes)):
                 raise TooSlow
-            yield self.values(indexes[first : first + size])
+            some = indexes[first : first + size]
+            yield self.small_parts(parts, some) if parts else self.values(some)
 
     def keys(self, indexes: Indexes, within_s: float = math.inf) -> Keys:
         return np.concatenate([np.zeros(0, np.uint64), *map(keys_of, self.chunks(indexes, within_s))])

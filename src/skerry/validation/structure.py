@@ -134,9 +134,10 @@ def _scanned(
     reader: Reader, wanted: list[int], overlap: _Overlap | None
 ) -> tuple[dict[int, NDArray[Any]], Indexes | None]:
     """Those parts of each row, and the number of its series."""
-    bounds = np.cumsum([0, *(part.size for part in reader.parts)])
+    only = None if overlap or reader.is_array else wanted
+    bounds = np.cumsum([0, *(part.size * (not only or at in only) for at, part in enumerate(reader.parts))])
     ends, breaks, tail = [], [], np.zeros(len(overlap.later) if overlap else 0, np.float32)
-    for values in reader.chunks(np.arange(reader.rows), READING_S):
+    for values in reader.chunks(np.arange(reader.rows), READING_S, only):
         ends.append({at: values[:, bounds[at] : bounds[at + 1]].copy() for at in wanted})
         if overlap:
             bits = values.view(np.uint32)  # so that a gap equals itself
