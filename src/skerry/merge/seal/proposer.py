@@ -10,6 +10,7 @@ import asyncio
 import math
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -179,7 +180,7 @@ class Proposer:
             if is_held and not (is_needed or early_s > 0) and not (candidate and state.working):
                 if not state.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
-                last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
+                last_at = min(last_at, now() + max(now() - first_at, self._stragglers_s()))
             if is_idle := is_held and not (has_moved or state.pending):
                 shift = (shift + 1) % RELAYS_TRIED  # a relay's own links may be why scores are missing
                 self._idle_s += max(hold_s, now() - began)
@@ -225,6 +226,11 @@ class Proposer:
             if shift and self._is_quorum(by_cell := await self._assess(request, spare_s, shift)):
                 return by_cell
         return await self._assess(request, spare_s)
+
+    def _stragglers_s(self) -> float:
+        """Two hand-overs, on the slowest link."""
+        rates = [site.down_bytes_s for site in self._context.plan.sites]
+        return 2 * self._schedule.handover_s * median(rates) / min(rates)
 
     def _limit_s(self, *, is_patient: bool) -> float:
         limit_s = ABSENT_GRACES * self._context.grace_s + self._context.slowness * self._schedule.seal_s
