@@ -111,6 +111,23 @@ def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
     assert report(pooled.without_candidate()).final == scores.average
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_idle_sites_whose_targets_look_like_flags_judge_a_regression_with_the_others(judge, order):
+    idle = Rows(0.01 * torch.randn(2000, 1), torch.zeros(2000, 1))
+    pooled = pool(judge([idle, idle, idle, climate(1)], linear([[8]]), linear([[10]]))[::order])
+    scores = report(pooled)
+    assert improves(pooled) and scores.metric == "r2" and scores.final > 99
+    assert len(scores.worst) == 4 and not scores.unchecked
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_site_with_another_kind_of_targets_is_named_and_does_not_replace_the_others_sums(judge, order):
+    odd = Rows(torch.randn(2000, 1), torch.randint(2, (2000, 1)).float())
+    found = judge([odd, *map(climate, range(3))], linear([[8]]), linear([[10]]))
+    scores = report(pool(found[::order]))
+    assert (scores.metric, scores.rows) == ("r2", pool(found[1:]).rows) and scores.unchecked[0].startswith("a took")
+
+
 def test_a_site_that_judged_by_few_rows_has_no_score_and_is_named(judge):
     sites = [climate(0), climate(1, 100, noise=2), climate(2), climate(3)]
     scores = report(pool(judge(sites, linear([[8]]), linear([[10]]))), least_rows=16)

@@ -109,3 +109,12 @@ def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(
         shutil.rmtree(parent.parent)
     assert (now := judged(ROWS[0])) and scores_parent(bundle) == is_kept
     assert not (now & trained and is_kept)
+
+
+def test_a_parent_without_a_manifest_may_have_trained_on_any_row(tmp_path, monkeypatch):
+    bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
+    save_file({}, parent := bundle.path / "parent.safetensors")
+    bundle.plan = replace(bundle.plan, parent="central")
+    bundle.settings = replace(bundle.settings, parent=ParentFile("elsewhere", file_digest(parent)))
+    withholding_of(bundle).cut(Rows(*ROWS))
+    assert not scores_parent(bundle)

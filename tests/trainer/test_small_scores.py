@@ -8,6 +8,7 @@ import pytest
 
 from skerry.formats.manifest import Excluded
 from skerry.formats.plan import TrainingPlan
+from skerry.formats.score import pooled_scores
 from skerry.trainer import scoring
 from tests.tasks.test_valid_pytorch import SITE, task_with
 
@@ -42,6 +43,12 @@ def test_a_score_needs_enough_usable_rows_if_they_are_the_sites_own(tmp_path, mo
     task = task_with(tmp_path, more)
     assert ("accuracy" in sent_score(tmp_path, monkeypatch, task)) == is_sent
     assert bool(scoring.Spotcheck(task, SITE, None, 16).scores(task.build_model(), 0.0)) == is_sent
+
+
+@pytest.mark.parametrize("excluded", [(), [Excluded(SITE.name, "its readings are far from the fleet's")]])
+def test_the_rows_of_an_excluded_site_are_in_no_pooled_score(tmp_path, monkeypatch, excluded):
+    sent = sent_score(tmp_path, monkeypatch, task_with(tmp_path, "def site_heldout(site): return X, Y"), excluded)
+    assert "accuracy" in sent and ("accuracy" in pooled_scores([sent])) == (not excluded)
 
 
 def test_a_site_that_is_too_small_to_train_sends_no_score(tmp_path, monkeypatch):

@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
 from skerry.learning.influence.pass_record import PassRecord
-from skerry.trainer.aligning.stored_record import read_record, write_record
+from skerry.trainer.stored_record import read_record, write_record
 from skerry.whole.contradiction import Finding
 
 

@@ -158,6 +158,14 @@ def test_a_damaged_record_gives_the_same_cut_and_claims_nothing(site):
     assert site.start(range(1000)) == found and site.doubt == UNKNOWN
 
 
+def test_a_later_run_whose_cut_was_never_stored_claims_nothing(site):
+    site.start(range(1000))
+    site.next_run()
+    site.start(range(2000))
+    site.settings["record"].path.unlink()
+    assert site.start(range(2500)) and site.doubt == UNKNOWN
+
+
 def test_a_site_that_shaped_the_parent_and_has_lost_its_record_does_not_score_it(site):
     site.next_run()
     assert site.start(range(1000))[1] and site.parent_has_seen and not site.doubt

@@ -6,9 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from msgspec import to_builtins
+from msgspec import msgpack, to_builtins
 from msgspec.structs import replace
 
+from skerry.daemon.snapshot import withheld_scores
 from skerry.data.batches import Rows
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
@@ -17,9 +18,11 @@ from skerry.formats.scorecard import Line, Scorecard, Unjudged
 from skerry.formats.setbacks import is_behind_parent, setbacks
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import pool
+from skerry.verify.promises import near_baseline
+from skerry.verify.record import SUMMARY_FILE
 from skerry.verify.use import use_checks
 from tests.merge.verdicts import NAMES, report
-from tests.trainer.test_judging import judge, linear  # noqa: F401
+from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
 
 ACCURACY = Metric.named("accuracy")
 
@@ -154,3 +157,36 @@ def test_two_missed_rows_of_a_quiet_week_do_not_show_that_a_model_is_useless(jud
     heldout = {"rows": 10_000 + missed, TALLY: to_builtins(tally), **tally.scores()}
     found = judge([faults(0, [0.9, 0.05, 0.05])], KNOWS_ALL, KNOWS_ALL)
     assert checks_of(found, heldout)["constant"].status == status
+
+
+@pytest.mark.parametrize(("answers", "beats"), [(1, None), (4, True)])
+def test_one_site_does_not_speak_for_a_fleet_without_a_seal(judge, answers, beats):  # noqa: F811
+    found = judge([climate(centre, noise=2) for centre in range(4)], model := linear([[10]]), model)
+    plan = SimpleNamespace(sites=[SimpleNamespace(name=name) for name in NAMES], training=TrainingPlan(1, 32, 1.0))
+    sites = (SimpleNamespace(site=name, withheld=None, outcome="contributed") for name in NAMES)
+    reports = [SimpleNamespace(site=next(sites), withheld=msgpack.encode(each), evidence=b"") for each in found]
+    assert withheld_scores(plan, None, reports[:answers]).beats_constant is beats
+
+
+@pytest.mark.parametrize(
+    ("chosen", "ours", "status"),
+    [
+        (ACCURACY, (98, 52), "passed"),
+        (ACCURACY, (95, 86), "failed"),
+        (None, (82, 85), "passed"),
+        (None, (98, 52), "failed"),
+    ],
+)
+def test_a_fleet_is_held_only_to_figures_that_some_model_can_reach(chosen, ours, status):
+    def scored(accuracy, balanced):
+        return {
+            "score": {"accuracy": accuracy, "balanced_accuracy": balanced},
+            "sites": 4,
+            "seed": 0,
+            "model_digest": "d",
+        }
+
+    baseline = scored(98.3, 85.4) | {"attempts": [scored(81.6, 85.4), scored(98.3, 51.1)]}
+    plan = SimpleNamespace(training=SimpleNamespace(metric=chosen))
+    run = SimpleNamespace(plan=plan, document=lambda name: scored(*ours) if name == SUMMARY_FILE else baseline)
+    assert near_baseline(run, SimpleNamespace(model_digest="d")).status == status

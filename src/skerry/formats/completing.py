@@ -24,6 +24,8 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
     if not (told := {name: each for name in names if (each := _read(reports.get(name, b"")))}):
         return sealed
     metric = sealed.site_metric if sealed and sealed.sites else mode(each.metric for each in told.values())
+    if metric.name == "rmse":  # a site whose targets never vary may have taken them for flags
+        told = {name: each for name, each in told.items() if not each.counts} or told
     sealed = sealed or Scorecard(
         site_metric=metric, classes=(), sites=(), unjudged=Unjudged(), sites_beside_parent=0, sites_behind_parent=0
     )

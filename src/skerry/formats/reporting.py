@@ -57,8 +57,10 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
 
 def unchecked(sums: Withheld, names: Sequence[str]) -> Iterator[str]:
     """What sites could not check, in words."""
-    for lack, words in LACKS.items():
-        if sites := sorted(names[each.site] for each in sums.gaps if each.lack == lack):
+    found = {words: {each.site for each in sums.gaps if each.lack == lack} for lack, words in LACKS.items()}
+    found["took the targets for another kind than the other sites: set training.loss"] = sums.of_another_kind
+    for words, indexes in found.items():
+        if sites := sorted(names[each] for each in indexes):
             more = f" and {len(sites) - FEW:,} more" * (len(sites) > FEW)
             yield f"{', '.join(sites[:FEW])}{more} {words}"
 

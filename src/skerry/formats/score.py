@@ -93,6 +93,7 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
     """
     of_sites = [scores for scores in of_sites if UNCOUNTED not in scores]
     of_sites = [scores for scores in of_sites if scores.keys() - {BREACH} == {"rows", "loss"}] or of_sites
+    of_sites = _of_one_kind(of_sites)
     pooled: dict[str, Any] = {"rows": sum(scores["rows"] for scores in of_sites)}
     for name in {name: None for scores in of_sites for name in numbers(scores)}:
         known = [(scores["rows"], scores[name]) for scores in of_sites if name in numbers(scores)]
@@ -112,6 +113,19 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
         | {name: value for name, value in total.scores().items() if name not in own}
         | {TALLY if all(map(tally_in, of_sites)) else TALLY_ASIDE: to_builtins(total)}
     )
+
+
+def _of_one_kind(of_sites: Sequence[Scores]) -> Sequence[Scores]:
+    """As in the seal's sums. A site whose targets never vary may have taken quantities for flags."""
+    kinds: dict[str, list[tuple[Tally, Scores]]] = {}
+    for scores in of_sites:
+        if tally := tally_in(scores):
+            kinds.setdefault(tally.kind, []).append((tally, scores))
+
+    def rank(sites: list[tuple[Tally, Scores]]) -> tuple[bool, int]:
+        return reduce(add, (tally for tally, _ in sites)).varies, sum(scores["rows"] for _, scores in sites)
+
+    return [scores for _, scores in max(kinds.values(), key=rank)] if len(kinds) > 1 else of_sites
 
 
 def numbers(scores: Scores) -> dict[str, float]:

@@ -65,6 +65,14 @@ class Tally(Struct, frozen=True, array_like=True):
         slopes: Floats = 100 * each / np.maximum(sides, 1) / max(1, np.count_nonzero(sides))
         return slopes
 
+    @property
+    def varies(self) -> bool:
+        """Targets that never do could be of any kind."""
+        sums = np.array(self.sums)
+        if self.kind == "quantities":
+            return bool((_spread(sums) > LEAST_VARIANCE * sums[4]).any())
+        return bool(sums[1].any() and sums[3].any() if self.kind == "flags" else np.count_nonzero(sums[1]) > 1)
+
     def r2_slopes(self) -> Floats:
         """The points of R² that a unit of each target's squared errors costs."""
         sums = np.array(self.sums)

@@ -143,8 +143,32 @@ class Withheld(Struct, frozen=True, array_like=True):
     skipped_rows: int = 0  # that the average cannot score either
     lost: float = 0.0  # the weight of the rows that only the candidate cannot score. They are in no other sum
     gaps: tuple[Gap, ...] = ()
+    rivals: "tuple[Withheld, ...]" = ()  # the sums of sites that take the targets for another kind, or might
 
     def __add__(self, other: "Withheld") -> "Withheld":
+        """Each kind of targets is summed apart. The one that counts has targets that vary, and then the most weight."""
+        parts = [replace(each, rivals=()) for each in (self, other, *self.rivals, *other.rivals)]
+        if len(kinds := sorted({each.tally.kind for each in parts if each.tally})) < 2:
+            return parts[0]._plus(parts[1])
+        groups = ([each for each in parts if not each.tally or each.tally.kind == kind] for kind in kinds)
+        summed = (reduce(Withheld._plus, group) for group in groups)
+        best, *rivals = sorted(summed, key=lambda each: (not (each.tally and each.tally.varies), -each.weight))
+        return replace(best, rivals=tuple(rivals))
+
+    @property
+    def tally(self) -> Tally | None:
+        return (self.final and self.final.tally) or (self.heldout.tally if self.heldout else None)
+
+    @property
+    def of_another_kind(self) -> set[int]:
+        """The sites whose sums are only among the `rivals`."""
+
+        def sites(sums: Withheld) -> set[int]:
+            return {each.site for each in (*sums.by_site, *(sums.heldout or sums).by_site)}
+
+        return set[int]().union(*map(sites, self.rivals)) - sites(self)
+
+    def _plus(self, other: "Withheld") -> "Withheld":
         ours, theirs = self, other
         if self.rows and other.rows and self.stands_in != other.stands_in:
             ours, theirs = (each._without_sums() if each.stands_in else each for each in (self, other))

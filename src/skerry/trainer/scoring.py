@@ -18,7 +18,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
-from skerry.formats.score import BREACH, Metric
+from skerry.formats.score import BREACH, UNCOUNTED, Metric
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.traits import traits_of
@@ -35,6 +35,7 @@ from skerry.tensors.scales import fold
 from skerry.tensors.state import State
 from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.stored_record import read_record
 from skerry.validation.split import Withholding
 from skerry.whole.contradiction import FEWEST_MEMBERS
 
@@ -69,6 +70,8 @@ def withholding_of(bundle: Bundle) -> Withholding:
             if manifest := read_manifest(parent):
                 has_trained_parent = bundle.name in {each.site for each in manifest.contributors}
                 earlier = earlier if own or salvages or not has_trained_parent else []
+            else:  # nothing is known of the rows that trained it
+                has_trained_parent, earlier = True, earlier if salvages else []
     return Withholding(
         site_info(bundle),
         training.least_rows,
@@ -78,6 +81,7 @@ def withholding_of(bundle: Bundle) -> Withholding:
         has_trained=salvages or any(folder.checkpoints.glob("*.safetensors")),
         has_trained_parent=has_trained_parent,
         checks_copies=True,
+        salvages=salvages,
     )
 
 
@@ -119,9 +123,17 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
         and (rows := task.site_heldout(site_info(bundle))) is not None
     ):
         scores = _shareable(score(task, _final(bundle, task), rows), task, bundle.plan.training.least_rows)
+    if scores and task.has_site_heldout and (why := _why_uncounted(bundle, manifest)):
+        scores[UNCOUNTED] = why
     if share := breach or (task.project and projection.breach(_final(bundle, task))):
         scores = (scores or {"rows": 0}) | {BREACH: share}
     Record(folder.score, bundle.stamp).write(scores or {})
+
+
+def _why_uncounted(bundle: Bundle, manifest: Manifest | None) -> str | None:
+    if manifest and bundle.name in {each.site for each in manifest.excluded}:
+        return "the site was excluded"
+    return None if read_record(bundle).may_judge else "the passes left the site out"
 
 
 def _final(bundle: Bundle, task: Task) -> nn.Module:

@@ -71,6 +71,7 @@ class Withholding:
     has_trained: bool = False  # in this run, or in the one that it salvages
     has_trained_parent: bool = False
     checks_copies: bool = False  # for a `doubt`
+    salvages: bool = False
 
     def cut(self, data: Data, together: int = 1) -> Cut:
         """Runs of so many rows stay `together`. A stream has no indexes, so it withholds none."""
@@ -147,7 +148,8 @@ class Withholding:
                 uses[: len(old.uses)], is_sure = old.uses[:rows], rows >= len(old.uses)
             is_sure |= not self.has_trained
             has_seen = old.parent_has_seen or (self.has_trained_parent and (not is_sure or bool(is_new.all())))
-            return uses, has_seen, old.doubt or MOVED * (not is_sure)
+            is_lost = not (is_ours or self.salvages) and bool(is_new.any())  # this run's cut was never stored
+            return uses, has_seen, old.doubt or MOVED * (not is_sure) or UNKNOWN * is_lost
         if not is_sure or (self.withhold not in (None, old.withhold) and not is_new.all()):
             return fresh, True, ""
         if old.parent_has_seen or old.doubt:

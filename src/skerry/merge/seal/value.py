@@ -44,8 +44,9 @@ class Findings:
         self.candidate, self.assessment = candidate, assessment
         self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
         self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
+        self._scorers -= (mistaken := self.sums.of_another_kind)
         self.weight = sum(weights[site] for site in self._scorers)
-        decliners = {*assessment.decliners, *assessment.stand_ins} - self._scorers - {*assessment.unread}
+        decliners = {*assessment.decliners, *assessment.stand_ins, *mistaken} - self._scorers - {*assessment.unread}
         self.declined = sum(weights[site] for site in decliners)
         standings = dict(self._standings())
         self.verdict = verdict(self.sums, context.plan.training.metric, [*standings.values()], self._traces.retired)

@@ -22,9 +22,9 @@ from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import is_admitted
 from skerry.trainer.aligning.judging import Gradients, judge
 from skerry.trainer.aligning.loop_outputs import Hook
-from skerry.trainer.aligning.stored_record import read_record, write_record
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
+from skerry.trainer.stored_record import read_record, write_record
 from skerry.trainer.trainee import Trainee
 from skerry.whole.contradiction import Finding, Fit
 

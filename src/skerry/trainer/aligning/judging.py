@@ -1,17 +1,20 @@
 """Has a site's task, or a user's loop, judge a candidate."""
 
+import dataclasses
 import sys
 from collections.abc import Generator
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
 from torch import nn
 
 from skerry.fleet.bundle import Bundle
 from skerry.formats.withheld import LACKS, Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.tensors.state import State
 from skerry.trainer.aligning.loop_gradients import LoopGradients
@@ -53,11 +56,32 @@ def judge(
 
 
 def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator[Any, None, Withheld]:
+    """Targets that never vary could be flags or quantities. Unless the site has been told, it sends sums for both."""
+    task, objective = _meaning(bundle, judging, gradients)
+
+    def sums_by(judging: Judging) -> Generator[Any, None, Withheld]:
+        if isinstance(gradients, TaskGradients):
+            return judging.by_task(gradients)
+        guesses = partial(loop_guesses, judging.model, gradients, objective)
+        return (yield from judging.by_loop(gradients, task, objective, guesses))
+
+    sums = yield from sums_by(judging)
+    if task and not task.kind and objective.kind == "flags" and not objective.flags_vote and sums.tally:
+        objective.kind = "quantities"
+        try:
+            rival = yield from sums_by(dataclasses.replace(judging, judged=[]))
+        finally:
+            objective.kind = "flags"
+        return replace(sums, rivals=(rival,) if rival.tally else ())
+    return sums
+
+
+def _meaning(bundle: Bundle, judging: Judging, gradients: Gradients) -> tuple[Task | None, Objective]:
     if isinstance(gradients, TaskGradients):
-        return judging.by_task(gradients)
-    model, task, objective = judging.model, None, Objective(None)
+        return gradients.task, gradients.objective
+    task, objective = None, Objective(None)
     with judging.noting("task"):
         data = (task := site_task(bundle)).site_data(judging.site)
         with judging.noting("guesses"):
-            objective = task.objective(model, data)
-    return (yield from judging.by_loop(gradients, task, objective, partial(loop_guesses, model, gradients, objective)))
+            objective = task.objective(judging.model, data)
+    return task, objective
