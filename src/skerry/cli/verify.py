@@ -18,6 +18,7 @@ from skerry.verify.wording import NOT_JUDGED, seal_rows
 MOST_WORSE = 20
 _STYLES = {"passed": "bold green", "failed": "bold red", "not checked": "yellow"}
 _RIVALS = {
+    "judged": "the aligned model",
     "constant": "a constant prediction",
     "parent": "the model that it started from",
     "constraints": "its constraints",
