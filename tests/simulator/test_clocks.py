@@ -21,6 +21,20 @@ def test_a_wrong_clock_counts_once_however_often_it_answers():
         assert contributors(fleet) == set(range(4))
 
 
+@pytest.mark.parametrize(("sites", "wrong", "late"), [(5, 2, 1), (9, 4, 2)])
+def test_wrong_clocks_do_not_win_by_being_installed_first(sites, wrong, late):
+    with story(sites) as (fleet, trouble):
+        for site in range(wrong):
+            trouble.shift_clock(site, -DAY_S)
+        starts = [trouble.crash(site) for site in range(sites)]
+        for some in starts[:-late], starts[-late:]:
+            for start in some:
+                start()
+            fleet.run_for(120)
+        assert all(is_on_time(fleet, site) for site in range(sites))
+        assert contributors(fleet) == set(range(sites))
+
+
 def test_wrong_clocks_do_not_win_by_answering_first():
     with story(7) as (fleet, trouble):
         for site in (0, 1, 2):

@@ -30,6 +30,7 @@ class Member:
         self._round, self._joined_at = 0, 0.0
         self._told_bytes = 0  # the latest mark that this process has sent out without a poll
         self._counted_incarnation = 0  # the meter has been charged for every incarnation up to this one
+        self._clock_offsets_s: list[float] = []
         self.first_contact = FirstContact(context)
         self.caught_up = asyncio.Event()
 
@@ -86,7 +87,7 @@ class Member:
 
     async def _keep_clock_right(self) -> None:
         await self.caught_up.wait()
-        await keep_clock_right(self._context, self._clock)
+        await keep_clock_right(self._context, self._clock, self._clock_offsets_s)
 
     async def _keep_members_informed(self) -> None:
         """Without a quorum, control bytes run ahead of the cell's mark. Whoever answers is told of them."""
@@ -201,4 +202,5 @@ class Member:
         """Returns whether enough of the readings were fresh."""
         if offsets_s := poll.clock_offsets_s():
             self._clock.set(offsets_s)
+            self._clock_offsets_s = offsets_s
         return bool(offsets_s)
