@@ -10,13 +10,16 @@ from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import round_checkpoint
 from skerry.data.batches import Rows
+from skerry.data.sifting import Drawn
+from skerry.learning.align.judged_rows import JudgedRows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
 from skerry.tasks.counting import hiding_rows
-from skerry.tasks.scoring import score
+from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
 from skerry.trainer.loop_size import LoopSize
+from skerry.validation.sums import Trial
 from tests.tasks.test_valid_pytorch import SITE, task_with
 from tests.trainer.sites import still_fleet
 from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
@@ -118,6 +121,14 @@ def test_the_seal_gets_no_sums_of_a_quantity_that_one_row_has(judge):  # noqa: F
     sent = judge(sites, linear([[8], [8]]), linear([[10], [10]]), loss=masked_loss, site_heldout=lambda _: heldout)[0]
     first, second = zip(*sent.heldout.final.tally.sums, strict=True)
     assert all(first) and not any(second)
+
+
+@pytest.mark.parametrize("has_guesses", [False, True])
+def test_the_steps_of_a_batch_with_time_first_are_no_rows(has_guesses):
+    labels = torch.arange(7) % 2
+    rows = JudgedRows.of([Drawn(torch.arange(7), lambda _: (torch.zeros(64, 7, 4), labels))])
+    rows.tried["average"] = Trial(1.0, [], [Prediction(labels[:, None], labels[:, None], 2)] * has_guesses)
+    assert rows.counting(48) == 7
 
 
 def test_a_refused_site_sends_no_snapshot(tmp_path):

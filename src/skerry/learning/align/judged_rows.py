@@ -70,10 +70,14 @@ class JudgedRows:
     def counting(self, least_rows: int) -> int:
         """How many of them hide each other. A quantity that hardly any of them has is left out of the guesses."""
         known = [are_known(each.targets) for each in self.tried["average"].guesses] if "average" in self.tried else []
+        drawn = len(self.numbers)  # a batch's first axis may be that of time
+        drawn = drawn if self.data is None else min(drawn, row_count(self.data))
         if not known:
             by_labels = sum(rows_in(batch) * share_that_counts(batch) for batch in self.batches)
-            return round(by_labels if self.share_in_loss is None else self.share_in_loss * len(self))
-        rows, first = len(self) - sum(int((~each.any(1)).sum()) for each in known), self.tried["average"].guesses[0]
+            share = by_labels / max(1, len(self)) if self.share_in_loss is None else self.share_in_loss
+            return round(share * min(len(self), drawn))
+        lines, first = torch.cat([each.any(1) for each in known]), self.tried["average"].guesses[0]
+        rows = round(int(lines.sum()) * min(1, drawn / len(lines)))
         if first.classes or first.ranks is not None or len({each.shape[1] for each in known}) > 1:
             return rows
         sparse, fewest = sparse_columns(torch.cat(known).sum(0).tolist(), least_rows)

@@ -319,7 +319,7 @@ class Judging:
                 self.judged.append(Judged(unseen, withheld.tried))
             sums = replace(sums, sampled_rows=sums.rows * gradients.is_sampled)
         if not self.training.hides(sums.rows):
-            count, vote = self._count(filled, max(1, len(filled) / max(1, self.rows))), vote_of(sums)
+            count, vote = min(self.rows, self._count(filled)), vote_of(sums)
             sums = summing(count).sums(filled.tried) if filled.tried and self.training.hides(count) else none
             trained = sums.rows - (0 if gradients.is_sampled else vote.rows)
             sums = replace(sums, vote=vote, stands_in=bool(sums.rows), sampled_rows=max(0, trained), by_site=())
