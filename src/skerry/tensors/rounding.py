@@ -25,6 +25,7 @@ from skerry.tensors.fidelity import Unfit
 from skerry.tensors.grid import GridBand, Multiples, fade_unit
 from skerry.tensors.masks import masks_in, unmasked
 from skerry.tensors.planes import Segment
+from skerry.tensors.sizes import UNEVEN_BITS
 from skerry.tensors.state import State
 
 _GOLDEN = 0x9E3779B97F4A7C15  # 2 ** 64 over the golden ratio, whose multiples spread most evenly round a circle
@@ -50,6 +51,7 @@ class Rounding:
             fade_of(change, before) if can_fade(before) else 0.0
             for change, before in zip(changes, self._initial, strict=True)
         ]
+        self._moved = np.array([_moved(*each) for each in zip(changes, self._initial, self._fades, strict=True)])
         self._offsets = _offsets(band, state, initial, peaks)
         self._coarsest = np.log2(coarsest)
         moved = peaks > 0
@@ -86,12 +88,26 @@ class Rounding:
         level = level_for(room_bytes)
         if sampled_bytes := size_bytes(level, weight, sample):
             level = level_for(room_bytes * sampled_bytes / max(1, size_bytes(level, weight, pieces)))
+        level = max(level, self._summable_level(room_bytes) + shift)
         while size_bytes(level, weight, pieces) > room_bytes and level < self._levels.stop + shift:
             level += 1
         if size_bytes(level, weight, pieces) > most_bytes:
             raise Unfit("the planned precision could not hold what it learned")
         steps = np.exp2(np.maximum(level / _LEVELS_PER_BIT + self._offsets - math.log2(weight), self._finest) + 1)
         return [self._segment(piece, level, weight) for piece in pieces], steps
+
+    def _summable_level(self, room_bytes: int) -> int:
+        """The finest, for a weight of 1, on which the sum fits its plan even if other sites have moved other values.
+
+        A sum's values are no larger on average than the sites' together, however few of them each site has moved.
+        """
+        counts = np.array([tensor.moving for tensor in self._band.tensors])
+
+        def fits(level: int) -> bool:
+            multiples = self._moved / np.maximum(counts, 1) * np.exp2(-level / _LEVELS_PER_BIT - self._offsets)
+            return bool(counts @ (np.log2(1 + 2 * math.e * multiples) - UNEVEN_BITS) <= 8 * room_bytes)
+
+        return self._levels[min(bisect.bisect_left(self._levels, True, key=fits), len(self._levels) - 1)]
 
     def _segment(self, piece: int, level: int, weight: float, *, planned_only: bool = False) -> Segment:
         """A small change of level changes few pieces, so the others are remembered."""
@@ -121,6 +137,13 @@ class Rounding:
         thresholds = np.random.default_rng(piece).random(count) + self._turn
         thresholds -= thresholds >= 1
         return thresholds
+
+
+def _moved(change: NDArray[Any], before: NDArray[Any], fade: float) -> float:
+    """The sum of the sizes of the changes that its fade leaves. All sites' masks move alike, so they are left out."""
+    masks = masks_in(before)
+    parts = chunks(unmasked(change, masks), unmasked(before, masks))
+    return sum(float(np.abs(a - fade * b.astype(np.float64) if fade else a).sum(dtype=np.float64)) for a, b in parts)
 
 
 def _offsets(band: GridBand, state: State, initial: State, peaks: NDArray[np.float64]) -> NDArray[np.float64]:

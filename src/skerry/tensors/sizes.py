@@ -15,7 +15,7 @@ SEGMENT_OVERHEAD_BYTES = 10  # at most
 # Measured on trained sites of uneven weight: see journal/commit-codec.md.
 _LIGHT_SITES_SAVE_SHARE, _LIGHT_SITES_SAVE_BITS = 0.17, 0.5  # whichever is less
 _SUM_SPREAD = 1.15
-_UNEVEN_BITS = 2  # the most that uneven weights add to a value: one in a cell's sum, and one in the total
+UNEVEN_BITS = 2  # the most that uneven weights add to a value: one in a cell's sum, and one in the total
 _PIECE_HEADER_BYTES = 4  # of the exponents and fades
 _CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.84, "float64": 0.92}
 _CODED_SUM_SHARE = 0.7
@@ -84,7 +84,7 @@ class Sizes:
 
     def uneven_bytes(self) -> int:
         """By how much a total can exceed `total_bytes`, however the sites' weights differ."""
-        return math.ceil(self._rounded * _UNEVEN_BITS / 8)
+        return math.ceil(self._rounded * UNEVEN_BITS / 8)
 
     def _sum_bits(self, sites: int) -> float:
         """Sites that gossip have nearly the same changes, so a sum grows with their number and not with its root."""
