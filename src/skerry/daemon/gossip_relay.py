@@ -26,6 +26,7 @@ from skerry.waiting import Backoff, race
 MOST_LEADING = 2  # so that one silent partner does not hold up the schedule
 OVERLAP_AFTER_ROUNDS = 4
 MOST_FOLLOWING = 8
+KNOCK = -1  # in place of a turn: asks whether the peer would take an opening
 CATCH_UP_RETRY_S = 0.1  # after a pass over all neighbours; grows up to a share of the training time
 CATCH_UP_RETRY_SHARE = 1 / 50
 FEWEST_LOOKS = 64  # in a run, at whether the trainer is behind
@@ -73,6 +74,8 @@ class GossipRelay:
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
 
     async def follow(self, peer: int, message: Gossip) -> bytes | None:
+        if message.turn == KNOCK:
+            return b"" if self._may_gossip() else None
         key, opening = (peer, message.round), message.turn == 0
         if opening:
             if not (
@@ -134,6 +137,8 @@ class GossipRelay:
     async def _lead(self, round: int, peer: int) -> None:
         if not (self._peers.is_up(peer) and self._may_gossip()):
             return
+        if self._must_knock(peer) and await self._ask(peer, Gossip(round, KNOCK, b"")) is None:
+            return
         exchange = next(self._exchanges)
         try:
             said = await self._trainer.say(exchange, round, None, opening=True)
@@ -152,6 +157,10 @@ class GossipRelay:
         except Unreachable:
             return None
         return answer
+
+    def _must_knock(self, peer: int) -> bool:
+        """A poor site that is billed both ways cannot pay for openings that it declines. A call for help is cheap."""
+        return bool(paced_bytes(self._plan, peer)) and self._plan.link.billing == "both" and not self._trainer.behind
 
     def _may_gossip(self) -> bool:
         """A poor site skips rounds all along, since it would drift if it ran out early."""

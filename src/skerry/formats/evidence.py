@@ -105,8 +105,8 @@ class Evidence(Struct, frozen=True, omit_defaults=True):
         return msgspec.msgpack.encode(replace(own, lacks_room=True))
 
 
-def evidence_bytes(plan: Plan) -> int:
-    return min(MOST_BYTES, int(OBSERVER_SHARE * plan.budget.observer_bytes))
+def evidence_bytes(plan: Plan, site: int = 0) -> int:
+    return min(MOST_BYTES, int(OBSERVER_SHARE * plan.observer_bytes(site)))
 
 
 def _rounded(values: Floats, bits: int) -> Floats:

@@ -16,6 +16,7 @@ from skerry.formats.visits import VisitPlan
 PLAN_VERSION = 3
 FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
+LEAST_OBSERVER_BYTES = 20_000  # for a few looks and a summary, which cost a poor site no less
 
 Withhold = Literal["blocks", "groups", "rows"]  # how the rows that steer and judge are kept apart
 Kind = Literal["classes", "flags", "quantities"]  # of a task's targets
@@ -136,7 +137,8 @@ class BudgetPlan(Struct, frozen=True):
     def scaled(self, budget_bytes: int) -> "BudgetPlan":
         """For a site with this budget."""
         names = "observer_bytes", "align_bytes", "seal_bytes", "released_bytes"
-        return replace(self, **{name: int(self.share(budget_bytes) * (getattr(self, name) or 0)) for name in names})
+        own = replace(self, **{name: int(self.share(budget_bytes) * (getattr(self, name) or 0)) for name in names})
+        return replace(own, observer_bytes=max(own.observer_bytes, min(self.observer_bytes, LEAST_OBSERVER_BYTES)))
 
 
 class Plan(Struct, frozen=True):
@@ -159,6 +161,9 @@ class Plan(Struct, frozen=True):
     version: int = PLAN_VERSION
     learning: LearningSettings = DEFAULT_LEARNING
     stored: str = ""  # an earlier version's own text: see `formats.migration`
+
+    def observer_bytes(self, site: int) -> int:
+        return self.budget.scaled(self.sites[site].budget_bytes).observer_bytes
 
     @property
     def digest(self) -> str:

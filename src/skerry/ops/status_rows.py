@@ -13,12 +13,16 @@ from skerry.verify.wording import NO_GAIN, Row, describe_losses, grouped, seal_r
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
+STALE_S = 20.0  # a node writes its status every few seconds
 
 
 def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     site, trainer, plan = snapshot.site, snapshot.trainer, as_ordered(plan, [snapshot.site])
     yield "Site", f'{site.site}, in the run "{plan.name}"'
-    if snapshot.running:
+    if snapshot.running and (age_s := time.time() - snapshot.time) > STALE_S:
+        stood = f"this is how it stood {format_duration(age_s)} ago: its own disk may be full, or it may hang"
+        yield "Node", f"running as process {snapshot.pid}, but {stood}"
+    elif snapshot.running:
         yield "Node", f"running as process {snapshot.pid}"
     else:
         yield "Node", f"not running; this is how it stood {format_duration(time.time() - snapshot.time)} ago"
@@ -81,10 +85,13 @@ def fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
             f"{top.site} has spent most: {format_bytes(top.bytes_spent)} of {format_bytes(top.budget_bytes)}",
         )
         if set(fleet.phases) != {"finished"}:
-            watched_bytes = max(
-                s.site.bytes_by_purpose.get("observer", 0) for s in fleet.sites.values() if not s.site.model_digest
+            costs = (
+                (site.bytes_by_purpose.get("observer", 0), plan.budget.scaled(site.budget_bytes).observer_bytes)
+                for site in sites
+                if not site.model_digest
             )
-            allowed = format_bytes(plan.budget.observer_bytes)
+            watched_bytes, allowed_bytes = max(costs, key=lambda cost: cost[0] / max(1, cost[1]))
+            allowed = format_bytes(allowed_bytes)
             yield "Watching", f"has cost a site up to {format_bytes(watched_bytes)} of the {allowed} that it may"
     for need in fleet.waiting[:most]:
         yield "Waiting", f"{_describe(need)} (at {list_names(need.waiting_at, most and MOST_WAITERS)})"

@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.fleet.overlay import KEEPALIVE_S
 from skerry.formats.plan import Plan
+from skerry.planning.gossip import MESSAGE_BYTES
 from skerry.planning.request import PlanRequest
 
 # For each relay, by the kernel's counters in experiments/overlay/tunnels.py.
@@ -31,12 +32,31 @@ def sendable_bytes(request: PlanRequest, budget_bytes: int) -> int:
     return max(1, budget_bytes // (2 if request.billing == "both" else 1) - overlay_bytes(request))
 
 
+def own_sendable_bytes(plan: Plan, request: PlanRequest, budget_bytes: int) -> int:
+    """A site that takes a smaller part receives more than it sends.
+
+    That is the whole correction, knocks for gossip, and in whole passes a change that is larger than its gradient.
+    """
+    most_bytes = sendable_bytes(request, budget_bytes)
+    if request.billing == "sent" or (share := plan.budget.share(most_bytes)) >= 1:
+        return most_bytes
+    unmatched_bytes = (1 - share) * plan.budget.seal_bytes + plan.gossip.rounds * MESSAGE_BYTES
+    if plan.align and (visits := plan.align.visits):  # which also get the commit's slack
+        passes_bytes = max(0, share) * plan.budget.align_bytes + plan.align.allowance_bytes - plan.budget.align_bytes
+        unmatched_bytes += passes_bytes * max(0, visits.change_bytes / visits.gradient_bytes - 1)
+    return most_bytes - math.ceil(unmatched_bytes / 2)
+
+
 def with_billing(plan: Plan, request: PlanRequest) -> Plan:
     if request.billing == "sent" and not request.relays:
         return plan
     replace = msgspec.structs.replace
     sites = tuple(
-        replace(site, budget_bytes=sendable_bytes(request, site.budget_bytes), stated_budget_bytes=site.budget_bytes)
+        replace(
+            site,
+            budget_bytes=own_sendable_bytes(plan, request, site.budget_bytes),
+            stated_budget_bytes=site.budget_bytes,
+        )
         for site in plan.sites
     )
     link = replace(plan.link, billing=request.billing, overlay_bytes=overlay_bytes(request))

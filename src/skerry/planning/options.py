@@ -15,8 +15,9 @@ from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
-from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
+from skerry.formats.plan import LEAST_OBSERVER_BYTES, AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
 from skerry.planning.align import AlignCosts, schedule_align
+from skerry.planning.buffers import held_in
 from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes, plan_gossip
@@ -210,7 +211,7 @@ class Options:
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
             merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
-            observer_bytes=max(20_000, self._budget_bytes // 200),
+            observer_bytes=max(LEAST_OBSERVER_BYTES, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
             seal_bytes=self._align.seal_bytes(sizes.total_bytes(costs.sites)) if aligning else 0,
             released_bytes=self._align.released_bytes(sizes.total_bytes(costs.sites)) if aligning else msgspec.UNSET,
@@ -246,7 +247,7 @@ class Options:
             steps=request.steps,
             core=request.gossip_core,
             round_trip_s=request.round_trip_s,
-            up_bytes_s=self._align.costs.rate_bytes_s,
+            up_bytes_s=(self._costs if held_in(request.layout) else self._align.costs).rate_bytes_s,
             packet_overhead_bytes=request.packet_overhead_bytes,
         )
 

@@ -12,12 +12,13 @@ from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import check_one_relay
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Plan
-from skerry.planning.billing import sendable_bytes, with_billing
-from skerry.planning.buffers import check_buffers_fit
+from skerry.formats.plan import LEAST_OBSERVER_BYTES, Plan
+from skerry.planning.billing import own_sendable_bytes, sendable_bytes, with_billing
+from skerry.planning.buffers import check_buffers_fit, settles
 from skerry.planning.choice import chosen
 from skerry.planning.compute import plan_updates
 from skerry.planning.core import with_core_of
+from skerry.planning.gossip import PACED_SHARE
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
@@ -78,13 +79,18 @@ def _for_the_usual_site(request: PlanRequest) -> Option | None:
         if not (option := _option(request, budget_bytes, _bits(request))).fits:
             return None
         budget = msgspec.structs.replace(option.plan.budget, usual_bytes=sendable_bytes(request, budget_bytes))
-        share, rounds = budget.share(sendable_bytes(request, poorest_bytes)), option.plan.gossip.rounds
-        gossip_bytes = share * rounds * option.plan.gossip.round_bytes - (1 - share) * option.upkeep_bytes
-        if share < LEAST_SHARE or (
-            rounds and gossip_bytes < min(LEAST_ROUNDS, rounds / 4) * option.plan.gossip.round_bytes
-        ):
+        plan = msgspec.structs.replace(option.plan, budget=budget)
+        own_bytes, gossip = own_sendable_bytes(plan, request, poorest_bytes), plan.gossip
+        share = budget.share(own_bytes)
+        watching_bytes = budget.scaled(own_bytes).observer_bytes - share * budget.observer_bytes
+        rounds = share * gossip.rounds - ((1 - share) * option.upkeep_bytes + watching_bytes) / (
+            gossip.round_bytes or 1
+        )
+        if share < LEAST_SHARE or (gossip.rounds and rounds < min(LEAST_ROUNDS, gossip.rounds / 4)):
             return None
-        return dataclasses.replace(option, plan=msgspec.structs.replace(option.plan, budget=budget))
+        if own_bytes - budget.essential_bytes < LEAST_OBSERVER_BYTES + option.upkeep_bytes:
+            return None
+        return dataclasses.replace(option, plan=plan) if settles(request.layout, gossip, PACED_SHARE * rounds) else None
 
     budgets = range(request.usual_budget_bytes, poorest_bytes, -max(1, request.usual_budget_bytes // 100))
     too_high = bisect.bisect_left(budgets, True, key=lambda budget_bytes: bool(bearable(budget_bytes)))

@@ -16,7 +16,7 @@ from skerry.validation.evidence import Judged, evidence_of
 
 def packed_evidence(bundle: Bundle, sets: Sequence[Judged], shipped: str) -> bytes:
     labels = class_names(bundle.name, bundle.settings.columns)
-    return evidence_of(sets, shipped, labels, evidence_bytes(bundle.plan)) if sets else b""
+    return evidence_of(sets, shipped, labels, evidence_bytes(bundle.plan, bundle.index)) if sets else b""
 
 
 def keep_evidence(bundle: Bundle, sets: Sequence[Judged], candidate: State | None) -> None:

@@ -84,8 +84,8 @@ class Account(Struct, frozen=True):
 
 def share_bytes(plan: Plan, site: int) -> int:
     """Up to half of the site's allowance. The rest is for `status`, and for the evidence that `fetch` collects."""
-    allowed_bytes = plan.budget.scaled(plan.sites[site].budget_bytes).observer_bytes
-    return max(allowed_bytes // 4, min(allowed_bytes // 2, allowed_bytes - evidence_bytes(plan)))
+    allowed_bytes = plan.observer_bytes(site)
+    return max(allowed_bytes // 4, min(allowed_bytes // 2, allowed_bytes - evidence_bytes(plan, site)))
 
 
 @dataclass(frozen=True)
