@@ -9,6 +9,7 @@ from skerry.budget.meter import Purpose
 from skerry.formats.messages import ORDERER
 from skerry.formats.plan import OBSERVER
 from skerry.net.sockets.pauses import KNOCK_BYTES, LEAST_LOOKS, LEAST_VISITS, VISIT_BYTES, Pauses
+from skerry.net.transport import Unreachable
 from tests.net.harness import Site, fleet_of, on_loop, until
 from tests.net.test_refusals import STRANGERS_CAP
 
@@ -140,3 +141,18 @@ async def test_looks_without_fast_open_are_turned_away_cheaply_and_only_so_often
             costs.append(a.meter.spent.total() - before_bytes)
         assert all(0 < cost <= KNOCK_BYTES for cost in costs[:-1]) and not costs[-1], costs
         assert not a.meter.spent[Purpose.STRANGERS]
+
+
+@pytest.mark.parametrize("only_looks", [False, True])
+@on_loop
+async def test_a_retired_keys_pause_does_not_shut_out_the_key_that_replaced_it(tmp_path, only_looks):
+    async with fleet_of(tmp_path) as fleet:
+        retired = fleet.identity(OBSERVER)
+        fleet.authority.replace(retired.name)
+        site = await fleet.start(0)
+        site.meter.caps = {Purpose.STRANGERS: 0}
+        old = await fleet.start(OBSERVER, identity=retired, only_looks=only_looks)
+        with pytest.raises(Unreachable, match="retired"):
+            await old.ask(0)
+        await until(lambda: site.transport._connector._pauses.in_force(0))
+        assert await visit(fleet, OBSERVER, only_looks=only_looks)

@@ -104,3 +104,20 @@ def test_each_rule_fires_for_a_troubled_site_and_none_for_a_healthy_one(tmp_path
     for command in (["check", "rules", RULES], ["test", "rules", tmp_path / "tests.yml"]):
         done = subprocess.run(["promtool", *command], capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_site_that_left_ten_days_ago_is_down_only_if_it_had_not_finished(tmp_path, has_finished):
+    labels = 'job="skerry",instance="north"'
+    series = [
+        {"series": f"up{{{labels}}}", "values": "1x60 0x3000"},
+        {"series": f'skerry_phase{{{labels},run="r",state="finished"}}', "values": f"{has_finished:d}x60 stale"},
+    ]
+    firing = {"expr": 'count(ALERTS{alertname="SkerrySiteDown",alertstate="firing"})', "eval_time": "10d"}
+    firing["exp_samples"] = [] if has_finished else [{"labels": "{}", "value": 1}]
+    test = {"interval": "5m", "input_series": series, "promql_expr_test": [firing]}
+    tests = {"rule_files": [str(RULES)], "evaluation_interval": "2h", "tests": [test]}
+    (tmp_path / "tests.yml").write_text(json.dumps(tests))
+    done = subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr

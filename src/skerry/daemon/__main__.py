@@ -16,7 +16,7 @@ async def host_first_trainer(daemon: Daemon) -> None:
     await trainer.wait_for(lambda: trainer.visits > 0, ARRIVAL_S)
     await trainer.wait_for(lambda: not trainer.attached, None)
     if not daemon.folder.joined.exists():
-        raise BadInput("no trainer has passed its checks here")
+        raise RunFailed("no trainer has passed its checks here")
 
 
 if __name__ == "__main__":

@@ -39,6 +39,7 @@ from skerry.tensors.state import State
 
 CHECKPOINT_VERSION = 1
 KEPT = 2
+WRITE_FAILED = "a checkpoint failed"
 _NAMES = "[0-9]" * 8 + ".safetensors"
 _ASIDE = "unused"
 

@@ -37,7 +37,7 @@ from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
-from skerry.errors import EXCLUDED_STATUS, BadInput, shareable
+from skerry.errors import EXCLUDED_STATUS, BadInput, exit_status, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
@@ -176,7 +176,7 @@ class Daemon:
             await race(self._outlast(site, beside), self._obey(told_to_stop), tasks.failure())
         except Exception as error:
             self.emit("failed", problem=shareable(error))
-            self.trainer.announce(messages.Failed(str(error)))
+            self.trainer.announce(messages.Failed(str(error), exit_status(error)))
             raise
         finally:
             tasks.stop()

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 from statistics import median_low
 
-from skerry.daemon.checkpoints import Checkpoint, Checkpoints
+from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.daemon.desk import SiteDesk
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
@@ -209,4 +209,6 @@ def _why_untrained(trainer: TrainerStatus) -> str:
     """In our own words, because the manifest goes to every site and an exception's text may quote a row."""
     if trainer.state in ("failed", "stalled"):
         return f"its trainer had {trainer.state}"
+    if WRITE_FAILED in (trainer.problem or ""):
+        return "its disk could not take one"
     return "its weights were never sound" if trainer.rollbacks else "it started late or lost its disk"

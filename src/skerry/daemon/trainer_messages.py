@@ -76,6 +76,7 @@ class Failed(Struct, tag=True):
     """The daemon is ending without a final model."""
 
     reason: str
+    status: int = 1  # that it exits with
 
 
 FromTrainer = Attach | Report | Event | Said | Offer

@@ -25,7 +25,7 @@ from skerry.net.rpc.tasks import Tasks
 from skerry.net.sockets.kernel import Address, new_socket
 from skerry.net.sockets.listener import Listener
 from skerry.net.sockets.pauses import Pauses
-from skerry.net.sockets.steering import VISITING, Caller, is_visiting
+from skerry.net.sockets.steering import Caller, index_in, is_visiting
 from skerry.net.tls.greeting import Mismatch
 from skerry.net.tls.handshake import Handshakes, PeerInfo
 from skerry.net.tls.stream import Stream
@@ -134,7 +134,7 @@ class Connector:
         try:
             async with asyncio.timeout(_ACCEPTING_HANDSHAKES * handshake_s(self._link_state.patience.usual_s)):
                 claim = await self._handshakes.read_preamble(stream)
-                peer = claim - VISITING if is_visiting(claim) else claim
+                peer = index_in(claim)
                 if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
                     name = self._handshakes.name_of(peer)
                 if is_visiting(claim) and (host, claim) in self._pauses.in_force(time.monotonic()):

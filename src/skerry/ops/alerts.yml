@@ -2,13 +2,16 @@
 groups:
   - name: skerry
     rules:
-      - alert: SkerrySiteDown
-        # Unless it finished its latest run.
+      - record: skerry:finished
+        # Whether a site finished its latest run. The rule renews its own value, which so outlasts the scrapes.
         expr: >
-          up{job="skerry"} == 0 unless on (instance) (
-            last_over_time(skerry_phase{state="finished"}[7d]) == 1 and on (instance, run)
+          max by (instance) (
+            last_over_time(skerry_phase{state="finished"}[7d]) and on (instance, run)
             topk by (instance) (1, max_over_time(timestamp(skerry_phase{state="finished"})[7d:10m]))
-          )
+          ) or on (instance) last_over_time(skerry:finished[7d])
+
+      - alert: SkerrySiteDown
+        expr: up{job="skerry"} == 0 unless on (instance) skerry:finished == 1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -4,7 +4,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from skerry.daemon.checkpoints import Checkpoint, Checkpoints
+from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 
@@ -15,6 +15,7 @@ class Checkpointer:
     def __init__(self, checkpoints: Checkpoints, plan: Plan, index: int, emit: Emit) -> None:
         self.durable_steps = 0
         self.problem: str | None = None
+        self.has_failed = False  # the last one
         self._checkpoints, self._emit = checkpoints, emit
         self._every_s = plan.training.checkpoint_every_s
         self._first_s = self._every_s * (index + 1) / len(plan.sites)  # sites that share a disk take turns
@@ -48,8 +49,8 @@ class Checkpointer:
         try:
             self._checkpoints.write(checkpoint)
         except OSError as error:
-            self.problem = f"a checkpoint failed: {error}"
+            self.problem, self.has_failed = f"{WRITE_FAILED}: {error}", True
             self._emit("checkpoint_failed", problem=str(error))
         else:
-            self.durable_steps = checkpoint.label.steps
+            self.durable_steps, self.has_failed = checkpoint.label.steps, False
             self._emit("checkpoint", steps=checkpoint.label.steps)

@@ -34,6 +34,19 @@ class DaemonGone(RunFailed):
     pass
 
 
+class Refused(DaemonGone, BadInput, SystemExit):
+    """No new start would help, as with a retired key. Left uncaught, it ends the program with status 2."""
+
+    code = BAD_INPUT_STATUS
+
+
+def _ended(text: str, status: int | None, otherwise: type[RunFailed]) -> RunFailed:
+    if status != BAD_INPUT_STATUS:
+        return otherwise(text)
+    print(f"skerry: {text}", file=sys.stderr)  # Python shows no traceback for an exit
+    return Refused(text)
+
+
 class DaemonLink:
     def __init__(self, bundle: Bundle, *, starts: bool = True) -> None:
         """A trainer that `starts` no daemon takes a missing one for the word to stop."""
@@ -62,6 +75,8 @@ class DaemonLink:
             pid = struct.unpack_from("i", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
             try:
                 self.receive(None)
+            except Refused:
+                raise
             except DaemonGone as error:
                 raise DaemonGone(f"{error} Its process id is {pid}.") from None
             yield
@@ -89,7 +104,8 @@ class DaemonLink:
             self.interrupt()
             return self.receive(0, may_stop=may_stop)
         if isinstance(message, messages.Failed):
-            raise DaemonGone(f"The daemon of {self._bundle.path} cannot go on: {message.reason.rstrip('.')}.")
+            text = f"The daemon of {self._bundle.path} cannot go on: {message.reason.rstrip('.')}."
+            raise _ended(text, message.status, DaemonGone)
         return message
 
     def interrupt(self) -> None:
@@ -148,8 +164,6 @@ def _start_daemon(bundle: Bundle, folder: StateFolder) -> socket.socket:
     while (connection := _connect(folder)) is None:
         if daemon.returncode is not None:
             last_words = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
-            raise (BadInput if daemon.returncode == BAD_INPUT_STATUS else RunFailed)(
-                f"The daemon did not start: {last_words}"
-            )
+            raise _ended(f"The daemon did not start: {last_words}", daemon.returncode, RunFailed)
         time.sleep(CONNECT_POLL_S)
     return connection

@@ -29,6 +29,7 @@ _XOR_X, _MULTIPLY, _SHIFT_RIGHT = 0xAC, 0x24, 0x74
 _SKIP, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x05, 0x15, 0x35, 0x45, 0x06
 _IP_HEADER = 2**32 - 0x100000
 _NO_CLAIM = 2**31 - 1
+_GENERATION, _GENERATIONS = 2 * VISITING, 32
 
 
 class Door(IntEnum):
@@ -44,7 +45,16 @@ def always(door: Door) -> list[Instruction]:
 
 
 def is_visiting(claim: int | None) -> bool:
-    return claim is not None and claim >= VISITING // 2
+    return claim is not None and (claim - index_in(claim)) % _GENERATION == VISITING
+
+
+def claim_of(index: int, replacements: int, *, only_looks: bool) -> int:
+    """A retired key's pauses must not keep out the key that replaced it."""
+    return index + VISITING * only_looks + _GENERATION * (replacements % _GENERATIONS)
+
+
+def index_in(claim: int) -> int:
+    return (claim + VISITING // 2) % VISITING - VISITING // 2
 
 
 def sorting(token: bytes, paused: Iterable[Caller], known: Iterable[str], others: Door) -> list[Instruction]:

@@ -22,10 +22,10 @@ from skerry.formats.plan import Plan
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
 from skerry.net.sockets.listener import fleet_token
-from skerry.net.sockets.steering import PREAMBLE, VISITING
+from skerry.net.sockets.steering import PREAMBLE, claim_of
 from skerry.net.tls.generations import Generations
 from skerry.net.tls.greeting import Greeting, Mismatch
-from skerry.net.tls.identity import OBSERVER_NAME, Identity, holder
+from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity, holder
 from skerry.net.tls.stream import Stream
 
 _UNKNOWN_AUTHORITY_ALERT = bytes([21, 3, 3, 0, 2, 2, 48])  # RFC 8446, section 6
@@ -49,7 +49,8 @@ class Handshakes:
     ) -> None:
         self._plan, self.index, self._identity, self._generations = plan, index, identity, generations
         self._greeting = Greeting.of(plan, listening=listening)
-        self._claim = index + VISITING * only_looks
+        replacements = identity.generations.get(identity.name, FIRST_GENERATION) - FIRST_GENERATION
+        self._claim = claim_of(index, replacements, only_looks=only_looks)
         self.token = fleet_token(identity.knock_key)
 
     def name_of(self, peer: int) -> str:

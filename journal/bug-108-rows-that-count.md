@@ -1,0 +1,21 @@
+# Rows leaked past `least_rows`
+
+**Found by** an independent test of keys and privacy, at d739112. An independent test of tasks then found batches with time first.
+
+**How it showed.** The observer got the exact target of a site's only labelled row among 200, and the snapshot of a loop that was refused for having three rows. A site with three labelled rows of 100 trained and contributed.
+With time first, 7 judging rows passed for 192.
+
+**Cause.** Every check counted a batch's first axis. The snapshot had its own copy of the checks on a checkpoint, without the refusal.
+
+**Fix (3c063630, 32038ae0).** `tasks/counting.py` says which rows count, for training, `doctor`, scores and the seal. Under a task's own loss, those are the rows whose outputs get a gradient.
+The loss is handed made-up outputs, twice. Real ones would not do: a hinge gives no gradient to a row that is right. If the two tries differ, as where hard rows are mined, all rows count.
+A site with enough keeps its whole weight, so the count only ever refuses. The seal counts by the rows' numbers. A refused site sends no snapshot, and a loop no loss until it has shown enough rows.
+
+Each quantity has sums of its own, so one that a single row has would show that row. Such columns are left out if together they hold at most 5% of the targets. Otherwise the set counts as few as its sparsest column.
+Always leaving them out was not chosen: small sites withhold just `least_rows`, so the seal would stop judging any target with gaps.
+
+**What remains.** A loop that masks by a code of its own is believed. A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.
+
+**Tests.** `tests/trainer/test_rows_that_count.py`.
+
+**Cost.** Under a task's own loss, one more forward pass over the judging rows. Sites with few labels send a vote where they sent sums.
