@@ -368,10 +368,22 @@ class Run(Recording):
         self._trainee.mixer.scales.stop()
         self._trainee.mixer.strides.finish()
         if changed:
-            self._checkpoint(at_cutoff=True)
+            self._write_last_checkpoint()
         self._checkpointer.wait()
         self._frozen = True
         self._reporter.enter(self._frozen_state())
+
+    def _write_last_checkpoint(self) -> None:
+        """Waits for room on a full disk. In time to be stored, an older checkpoint is better than none."""
+        merge, checkpointer = self._plan.merge, self._checkpointer
+        ends_s = time.monotonic() + (merge.grace_s / 2 if checkpointer.durable_steps else merge.store_deadline_s / 2)
+        while True:
+            self._checkpoint(at_cutoff=True)
+            checkpointer.wait()
+            if not checkpointer.has_failed or (due_s := time.monotonic() + merge.grace_s / 8) > ends_s:
+                return
+            while (wait_s := due_s - time.monotonic()) > 0:
+                self._inbox.listen(wait_s)
 
     def _frozen_state(self) -> TrainerState:
         return "aligning" if self._follower.is_due else "done"

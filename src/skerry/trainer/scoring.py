@@ -22,6 +22,7 @@ from skerry.formats.score import BREACH, UNCOUNTED, Metric
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.traits import traits_of
+from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks import projection
 from skerry.tasks.conversion import convert
@@ -60,14 +61,14 @@ def withholding_of(bundle: Bundle) -> Withholding:
         if bundle.settings.parent or bundle.plan.parent or salvages:
             runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{ROWS_FILE}")
             earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
-        if (settings := bundle.settings.parent) and (parent := bundle.find_parent()):
+        if (settings := bundle.settings.parent) and (parent := patiently(bundle.find_parent)):
             # In a rehearsal the parent lies in some site's bundle of the last run, beside this site's.
             beside = Path(settings.path).parent.parent / bundle.name
             homes = bundle.path / EARLIER_DIR / (bundle.plan.parent or ""), parent.parent, beside
             own = [path for home in homes for path in (home / STATE_DIR / ROWS_FILE, home / ROWS_FILE)]
             own = [path for path in own if path.exists() and path != folder.rows]
             earlier = earlier if salvages else own + earlier
-            if manifest := read_manifest(parent):
+            if manifest := patiently(lambda: read_manifest(parent)):
                 has_trained_parent = bundle.name in {each.site for each in manifest.contributors}
                 earlier = earlier if own or salvages or not has_trained_parent else []
             else:  # nothing is known of the rows that trained it
@@ -122,7 +123,7 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
         not (task.has_site_heldout and _is_too_small(bundle))
         and (rows := task.site_heldout(site_info(bundle))) is not None
     ):
-        scores = _shareable(score(task, _final(bundle, task), rows), task, bundle.plan.training.least_rows)
+        scores = _shareable(task, _final(bundle, task), rows, bundle.plan.training.least_rows)
     if scores and task.has_site_heldout and (why := _why_uncounted(bundle, manifest)):
         scores[UNCOUNTED] = why
     if share := breach or (task.project and projection.breach(_final(bundle, task))):
@@ -152,9 +153,13 @@ def _is_too_small(bundle: Bundle) -> bool:
     return manifest is not None and Excluded(bundle.name, bundle.plan.training.too_few_rows) in manifest.excluded
 
 
-def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
+def _shareable(
+    task: Task, model: nn.Module, data: Data, least_rows: int, metric: Metric | None = None
+) -> Scores | None:
     """The score of a few rows tells their labels. The fleet's `heldout()` is no secret of one site's."""
-    return None if task.has_site_heldout and scores["rows"] < least_rows else scores
+    least_rows = least_rows if task.has_site_heldout else 0
+    checked_headline(scores := score(task, model, data, least_rows), metric, task.name)
+    return None if scores["rows"] < least_rows else scores
 
 
 def _judged(bundle: Bundle, task: Task, manifest: Manifest, *, withholds: bool) -> dict[str, bytes]:
@@ -214,14 +219,13 @@ class Spotcheck:
             began_cpu_s = time.thread_time()
             try:
                 with random_state_kept():
-                    scores = score(self._task, model, self._candidates[0])
-                checked_headline(scores, self._metric, self._task.name)
+                    scores = _shareable(self._task, model, self._candidates[0], self._least_rows, self._metric)
             except BadInput as error:
                 self._candidates.pop(0)
                 self.problem = None if self._candidates else describe_error(error)
             else:
                 self._not_before_s = time.monotonic() + (time.thread_time() - began_cpu_s) / SPOTCHECK_SHARE
-                return _shareable(scores, self._task, self._least_rows)
+                return scores
         return None
 
 
