@@ -39,6 +39,17 @@ def test_spectral_norm_still_normalises_although_sites_found_vectors_of_opposite
     assert abs(torch.linalg.matrix_norm(averaged(sites).weight, 2).item() - 1) < 0.05
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its vectors are held for the end of training")
+def test_the_average_keeps_a_spectral_norm_although_the_weights_move_while_its_vectors_are_held():
+    torch.manual_seed(0)
+    site = Site(start := spectral_norm(nn.Linear(32, 32)), plan_for(start))
+    for step in range(100):
+        site.wander(0.05, step)
+        site.model(torch.ones(1, 32))
+        site.mixer.after_step(step / 100)
+    assert abs(torch.linalg.matrix_norm(averaged([site]).weight, 2).item() - 1) < 0.05
+
+
 def test_a_buffer_too_large_for_one_round_is_mixed_in_parts_and_a_constant_one_costs_nothing():
     start = nn.Linear(20, 20)
     start.register_buffer("book", torch.zeros(1000))

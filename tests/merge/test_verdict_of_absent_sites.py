@@ -74,3 +74,9 @@ def test_made_rows_show_whether_a_class_that_nobody_has_is_kept(made, gain, reti
 def test_a_gain_is_clear_only_if_it_covers_an_absent_sites_fall_from_a_perfect_score(final, is_clear):
     found = verdict(on_heldout_rows(3, 0.51, final), None, fleet(3, 1, EVEN, EVEN, **ONLY_GOSSIPED))
     assert found.is_clear == is_clear
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site with readings of its own gives the same sums")
+def test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others():
+    """As in the audit's `align-latecomer`."""
+    assert verdict(recalls([500] * 8, 0.865, 0.937, 5), None, fleet(5, 1, EVEN, EVEN, own_scores=OwnScores(90))).ships

@@ -17,7 +17,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
 from skerry.formats.plan import Plan
-from skerry.formats.score import Scores, headline, pooled_scores
+from skerry.formats.score import UNCOUNTED, Scores, headline, pooled_scores
 from skerry.formats.scorecard import FEW
 from skerry.ops.fetch import Fetched, fetch
 from skerry.ops.fetch_snapshot import fetch_snapshot
@@ -80,7 +80,7 @@ def command(
             }
         )
     else:
-        _describe(fetched, out, list(scores.values()), bundle.plan)
+        _describe(fetched, out, [each for each in scores.values() if UNCOUNTED not in each], bundle.plan)
 
 
 def _snapshot(bundle: Bundle, out: Path, site: str | None, as_json: bool) -> None:
