@@ -377,3 +377,8 @@ def test_rows_are_withheld_and_each_fault_trains_though_the_label_is_not_last(ro
         cut = cut_of(data, site=site, sites=6)
         assert min(len(cut.steering), len(cut.judging)) > 100
         assert labels[cut.untrained].bincount(minlength=5)[1:].max() <= 24
+
+
+def test_rows_that_were_too_slow_to_check_for_copies_are_in_doubt(monkeypatch):
+    monkeypatch.setattr("skerry.validation.copies.READING_S", -1)
+    assert "too slow" in cut_of(ConcatDataset([as_tensors(log_of(2000))]), checks_copies=True).doubt

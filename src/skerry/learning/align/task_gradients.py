@@ -155,9 +155,10 @@ class TaskGradients:
         total, count = self._summed_loss(*steering, self._unsteering or ())
         if self._unsteering is None and count and math.isfinite(total):
             self._unsteering = {}
-        elif self._unsteering is None and (faults := unusable(self._draws(*steering), self.fault_in)):
-            self._unsteering = faults
-            return self.withheld_loss()
+        elif self._unsteering is None:
+            with tolerated():  # they may be unreadable
+                self._unsteering = unusable(self._draws(*steering), self.fault_in)
+                return self._summed_loss(*steering, self._unsteering) if self._unsteering else (total, count)
         return total, count
 
     def leave_unjudged(self, numbers: Collection[int]) -> None:
