@@ -8,6 +8,8 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.learning.coding import decode
+from skerry.learning.gossip.mixer import Greeting
 from skerry.learning.statistics import panel
 from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import convert, readings_of, scalers_of
@@ -219,10 +221,7 @@ def test_a_very_far_code_that_the_fleet_first_hears_of_late_is_named_and_moves_n
     assert "feature 1 is far from its usual values in many rows" in lone.mixer.scales.refusal
 
 
-TOO_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few steps to learn a widened column")
-
-
-@pytest.mark.parametrize("first", [45, pytest.param(49, marks=TOO_SHORT)])
+@pytest.mark.parametrize("first", [45, 49])
 def test_a_dead_sensor_that_the_fleet_first_hears_of_in_mid_run_costs_the_others_little(first):
     *others, _ = meeting_in(first, wind(-9999, 0), wind(-9999, 0.4))
     assert all(unexplained(site, wind(-9999, 0)) < 0.1 for site in others)
@@ -418,3 +417,42 @@ def test_a_log_that_begins_in_unusual_weather_joins_the_fleet_once_it_has_seen_t
     assert "far from the fleet's" in sites[-1].mixer.scales.refusal
     play(sites, range(14, 70))
     assert all(site.mixer.may_contribute and error(site) < 0.03 for site in sites)
+
+
+def test_sites_mix_only_while_their_scales_are_the_same():
+    sites, are_alike = trained(*[wind(-9999, 0)] * 3, *[wind(-9999, 0.4)] * 4, rounds=()), []
+    for index, site in enumerate(sites):
+        site.mixer._site = index
+        site.mixer.on_mix = lambda _, peer, own=site: are_alike.append((scales(own) == scales(sites[peer.site])).all())
+    for round in range(75):
+        play(sites[:3], [round])
+        for site in sites[3:]:
+            train(site, round)
+    play(sites, range(75, 100))
+    assert len(are_alike) > 100 and all(are_alike)
+    assert all(unexplained(site, wind(-9999, 0)) < 0.01 for site in sites[:3])
+
+
+@pytest.mark.parametrize("count", [2, 6])
+def test_a_late_site_fetches_a_model_only_along_with_its_scales(monkeypatch, count):
+    *sites, late = fleet(*(lambda mean=mean: readings(mean) for mean in np.linspace(1000, 1050, count + 1)))
+    play(sites, range(40))
+    monkeypatch.setattr(Profile, "size_bytes", 10**4)  # so that few fit in one answer
+    sites[0].mixer._catch_up.age = 0.4
+    late.mixer.resume(0.4)
+    for _ in range(20):
+        was_alike = np.array_equal(scales(late), scales(sites[0]))
+        if late.mixer.behind:
+            assert bool(decode(exchange(late.mixer, sites[0].mixer, 40)[1], Greeting).body) == was_alike
+    assert late.mixer.has_fetched
+
+
+def test_a_site_that_measures_anew_after_losing_its_disk_leaves_the_fleet_with_one_set_of_scales():
+    sites = fleet(*[readings] * 10)
+    running, blanks = sites[:5], sites[5:]
+    play(running, range(8))
+    for index, blank in enumerate(blanks[:3]):
+        blank.mixer.scales.vote(Profile(index, 0, {}))
+        running[index] = blank
+    play(running, range(8, 24))
+    assert all(np.array_equal(scales(site), scales(running[0])) for site in running)

@@ -2,9 +2,13 @@ import pytest
 import torch
 from torch import nn
 
+import skerry
 from skerry.errors import BadInput
 from skerry.tasks.model import layout_of
+from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.soundness import Soundness
+from tests.trainer import task
+from tests.trainer.lone_site import LoneSite
 
 
 @pytest.fixture
@@ -102,3 +106,27 @@ def test_gossip_moves_the_limit_both_ways(model):
         assert soundness.holds(500)
     grow(model, 10)
     assert not soundness.holds(500)
+
+
+@pytest.mark.parametrize(("factor", "first"), [(1.5, 60), (1.1, 60), (1.5, 0)])
+def test_no_explosion_creeps_into_the_checkpoints_by_way_of_its_rollbacks(tmp_path, monkeypatch, factor, first):
+    """Weights that a rollback has restored meet peers with no stride, so nothing else would hold them back."""
+    site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=400, align=False)
+    site.cutoff_at = 300
+    monkeypatch.setattr("skerry.trainer.pace.FIRST_REST_SHARE", 0)
+    monkeypatch.setattr("skerry.trainer.run.CHECK_SHARE", float("inf"))
+    model, rows = task.build_model(), task.rows(0, 1600)
+    optimizer, restored = torch.optim.AdamW(model.parameters(), lr=0.01), []
+
+    def norm():
+        return float(torch.cat([weight.detach().flatten() for weight in model.parameters()]).norm())
+
+    site.emit = lambda event, **_: event == "rolled_back" and restored.append(norm())
+    with skerry.join(site.bundle, model, optimizer, rows=1600) as run:
+        monkeypatch.setattr(Checkpointer, "is_due", lambda self: self.wait() or bool(restored) or run.steps < first)
+        for drawn, batch in enumerate(run.batches(list(zip(*(part.split(16) for part in rows), strict=True)))):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(batch[0]), batch[1]).backward()
+            optimizer.step()
+            model[0].weight.data *= factor if drawn >= first else 1
+    assert len(restored) > 2 and max(restored) < 1.2 * restored[0]

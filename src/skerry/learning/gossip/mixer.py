@@ -36,7 +36,7 @@ from skerry.learning.recipe import Recipe
 from skerry.learning.resting import RestingInGossip
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.statistics.buffers import FleetBuffers
-from skerry.learning.statistics.scales import FleetScales
+from skerry.learning.statistics.scales import FleetScales, asks
 from skerry.learning.statistics.shared import SharedStatistic
 from skerry.planning.gossip import CATCH_UP_PARTS
 
@@ -62,11 +62,12 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
     own_scores: OwnScores | None = None  # for the seal, like `classes`
-    resting: bytes = b""  # the last, since it is mostly empty and then left off
+    scaled_by: bytes = b""  # the digest of its scales. The last two are mostly empty, and then left off
+    resting: bytes = b""
 
 
 def _encoded(greeting: Greeting) -> bytes:
-    return encode(greeting if greeting.resting else astuple(greeting)[:-1])
+    return encode(greeting if greeting.resting else astuple(greeting)[: -1 if greeting.scaled_by else -2])
 
 
 class Tally(Struct):
@@ -211,7 +212,8 @@ class Mixer:
     def lead(self, round: int) -> Turns:
         if self.scales.holds_back and not self.behind:
             if self._left_bytes() >= self._plan.round_bytes:
-                self._meet((yield self._send(self._greeting(), scales=self.scales.offer())), is_answer=True)
+                peer = self._meet((yield self._send(self._greeting(), scales=self.scales.offer())), is_answer=True)
+                yield from self._lead_trade(peer)
         elif self.behind and (part := self._catch_up.wanted) is not None:
             yield from self._fetch_part(part)
         elif self._blocks and self._left_bytes() >= self._plan.round_bytes:
@@ -219,15 +221,19 @@ class Mixer:
 
     def follow(self, round: int, opening: bytes) -> Turns:
         peer = self._meet(opening)
-        scales, peer_lags = self.scales.answer(peer.scales), self._catch_up.lags(peer.age / AGE_TICKS, self._age)
-        declines = not self._compare(peer) or self.behind or self.scales.holds_back
+        scales = self.scales.answer(peer.scales, peer.scaled_by)
+        peer_lags = self._catch_up.lags(peer.age / AGE_TICKS, self._age)
+        is_alike = peer.scaled_by == self.scales.digest
+        declines = not self._compare(peer) or not self._may_mix(peer)
         if peer.part is not None:  # which goes before the site's own rounds, as long as its meter allows
             body = self._charge(self._model_parts.give(peer.part)) if peer_lags and not declines else b""
-            yield _encoded(replace(self._greeting(), body=body, scales=scales))
+            heard = yield _encoded(replace(self._greeting(), body=body, scales=scales))
         elif declines or peer_lags or not peer.body or self._left_bytes() < self._plan.round_bytes:
-            yield self._send(self._greeting(), scales=scales)
+            heard = yield self._send(self._greeting(), scales=scales)
         else:
             yield from self._follow_round(round, peer, scales)
+        if not is_alike:
+            yield self._charge(self.scales.answer(heard))
 
     def state_dict(self) -> dict[str, Any]:
         parts = {name: part.state_dict() for name, part in self._parts().items()}
@@ -262,8 +268,18 @@ class Mixer:
         turns = self._method.lead(self._round_seed(round), room_bytes, lambda found: self._mix(round, peer, found))
         if (opening := next(turns, None)) is not None:
             peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())), True)
-            if self._compare(peer) and peer.body and not (self.behind or self.scales.holds_back):
+            if self._compare(peer) and peer.body and self._may_mix(peer):
                 yield from self._carry_on(turns, peer.body)
+            else:
+                yield from self._lead_trade(peer)
+
+    def _lead_trade(self, peer: Greeting) -> Turns:
+        """A follower that has declined for its other scales has asked back. Both then learn what the other knows."""
+        if not peer.body and peer.scaled_by != self.scales.digest and asks(peer.scales):
+            self.scales.take((yield self._charge(self.scales.answer(peer.scales, peer.scaled_by))))
+
+    def _may_mix(self, peer: Greeting) -> bool:
+        return peer.scaled_by == self.scales.digest and not (self.behind or self.scales.holds_back)
 
     def _follow_round(self, round: int, peer: Greeting, scales: bytes) -> Turns:
         greeting = self._greeting(round)  # before the method mixes, which changes the statistics
@@ -279,7 +295,8 @@ class Mixer:
     def _fetch_part(self, part: int) -> Turns:
         peer = self._meet((yield _encoded(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
         longest = LONGEST_CATCH_UP * self._drift.own_length()
-        if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
+        given = peer.body if peer.scaled_by == self.scales.digest else b""
+        if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, given, longest):
             self._tally.has_fetched = True
             self._buffers.restart()
             self._outer_step.restart()
@@ -287,10 +304,11 @@ class Mixer:
             if self._gauge:
                 self._gauge.forgo_first_loss()
             self._drift.look()
+        yield from self._lead_trade(peer)
 
     def _mix(self, round: int, peer: Greeting, differences: Sequence[Difference]) -> None:
         """Move towards the peer. The two moves, weighed by the sites' inertias, cancel."""
-        if self.behind:
+        if not self._may_mix(peer):  # another exchange may have brought news meanwhile
             return
         self._drift.look(self._tally.exchanges)
         coding.check_length([each.right for each in differences], LONGEST_MOVE * self._drift.own_length())
@@ -314,7 +332,9 @@ class Mixer:
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
         greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
         own_scores = None if round is None else self.own_scores()
-        greeting = replace(greeting, own_scores=own_scores, resting=self._resting.encode())
+        greeting = replace(
+            greeting, own_scores=own_scores, scaled_by=self.scales.digest, resting=self._resting.encode()
+        )
         return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
 
     def _compare(self, peer: Greeting) -> bool:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
+from msgspec.msgpack import encode
 
 from skerry.learning.coding import BadTurn
 from skerry.tasks.scaling.meter import Measures
@@ -45,7 +46,8 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @property
     def key(self) -> bytes:
-        return blake3(f"{self.site} {self.batches} {self.late}".encode()).digest(4)
+        """Of all its content: a site that has lost its disk measures as many batches again, and finds other values."""
+        return blake3(encode(self)).digest(4)
 
     @property
     def size_bytes(self) -> int:
@@ -104,13 +106,17 @@ class Panel:
         for values in (values for profile in profiles for values in profile.parts.values()):
             if len(values) % 8 or not np.isfinite(np.frombuffer(values, np.float32)).all():
                 raise BadTurn("a profile holds no means and spreads")
-        ordered = sorted([*self.profiles, *profiles], key=lambda p: (not p.late, p.batches, [*p.parts.values()]))
+        ordered = sorted([*self.profiles, *profiles], key=lambda p: (not p.late, p.batches, p.key))
         newest = sorted({p.site: p for p in ordered}.values(), key=lambda p: (p.late, blake3(b"%d" % p.site).digest()))
         before, judges = self.profiles, [p for p in newest if not p.kept][:MOST_JUDGES]
         fitting = sum(total <= PANEL_BYTES for total in accumulate(p.size_bytes for p in judges))
         self.profiles = judges[: max(ENOUGH_JUDGES, fitting)] + [p for p in newest if p.kept][:MOST_KEPT]
         self._usual.clear()
         return self.profiles != before
+
+    @property
+    def keys(self) -> list[bytes]:
+        return [profile.key for profile in self.profiles]
 
     @property
     def judges(self) -> list[Profile]:

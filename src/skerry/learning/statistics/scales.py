@@ -1,7 +1,7 @@
 """One site's part in the `panel`: it measures its first batches, trades profiles in its greetings, and obeys.
 
-Until the panel is known a site trains on its own scales. The weights stay as they are when the scales move: they mean
-the same at every site, whatever its scales are so far.
+Until the panel is known a site trains on its own scales. The weights stay as they are when the scales move. Two sites
+whose scales differ trade only profiles.
 """
 
 import sys
@@ -55,6 +55,10 @@ class Offer(Struct, array_like=True):
     profiles: list[Profile]
 
 
+def asks(encoded: bytes) -> bool:
+    return bool(encoded and decode(encoded, Offer).holds)
+
+
 class FleetScales:
     def __init__(self, model: nn.Module, gossip: GossipPlan = NO_GOSSIP) -> None:
         self._model, self._scalers, self._readings = model, scalers_of(model), readings_of(model)
@@ -84,6 +88,12 @@ class FleetScales:
         if self.refusal or (self.own.batches and self._is_decided):
             return bool(self.refusal)
         return self.has_raw_readings
+
+    @property
+    def digest(self) -> bytes:
+        """Of the scales in use. It is empty if they change nothing."""
+        tables = [scaler.values.cpu().numpy() for scaler in self._scalers]
+        return b"" if all(map(is_identity, tables)) else blake3(b"".join(map(np.ndarray.tobytes, tables))).digest(4)
 
     @property
     def has_raw_readings(self) -> bool:
@@ -164,20 +174,21 @@ class FleetScales:
         if self._progress >= LATE_SHARE and self._quiet >= QUIET_GREETINGS and self._greetings % ASK_EVERY:
             return b""
         news = [self.own] if self.own in self._panel.profiles and not self._is_announced else []
-        return encode(Offer([profile.key for profile in self._panel.profiles], news))
+        return encode(Offer(self._panel.keys, news))
 
-    def answer(self, offered: bytes) -> bytes:
+    def answer(self, offered: bytes, theirs: bytes | None = None) -> bytes:
+        """If `theirs` is the digest of other scales than the site then has, the answer asks back."""
         if not offered:
-            return b""
+            return b"" if theirs in (None, self.digest) else encode(Offer(self._panel.keys, []))
         holds, news, size_bytes = self._hear(offered).holds, list[Profile](), 0
-        if {*holds} - {profile.key for profile in self._panel.profiles}:  # so its scales may differ from ours
+        if {*holds} - {*self._panel.keys}:  # so its scales may differ from ours
             self._quiet = 0
         for profile in self._panel.profiles:
             has_room = size_bytes < self._gossip.round_bytes or len(holds) + len(news) < LEAST_JUDGES
             if has_room and profile.key not in holds:
                 news.append(profile)
                 size_bytes += profile.size_bytes
-        return encode(Offer([], news))
+        return encode(Offer([] if theirs in (None, self.digest) else self._panel.keys, news))
 
     def take(self, answered: bytes) -> None:
         if answered:
@@ -262,7 +273,7 @@ class FleetScales:
     @property
     def _is_decided(self) -> bool:
         """A site that finds too few others does not wait for ever."""
-        return len(self._panel.judges) >= LEAST_JUDGES or (self._progress >= LATE_SHARE and self.own.batches > 0)
+        return len(self._panel.judges) >= LEAST_JUDGES or (self._progress >= LATE_SHARE and bool(self._panel.profiles))
 
     def _far_column(self) -> tuple[str, int, str] | None:
         """Where first layers show what the model reads, other floats of a batch, such as timestamps, do not count."""
