@@ -121,9 +121,14 @@ def test_no_explosion_creeps_into_the_checkpoints_by_way_of_its_rollbacks(tmp_pa
     def norm():
         return float(torch.cat([weight.detach().flatten() for weight in model.parameters()]).norm())
 
+    def is_due(checkpointer):
+        checkpointer.wait()
+        return run.steps > checkpointer.durable_steps and (bool(restored) or run.steps == first - 1)
+
     site.emit = lambda event, **_: event == "rolled_back" and restored.append(norm())
     with skerry.join(site.bundle, model, optimizer, rows=1600) as run:
-        monkeypatch.setattr(Checkpointer, "is_due", lambda self: self.wait() or bool(restored) or run.steps < first)
+        run.take_task(None)
+        monkeypatch.setattr(Checkpointer, "is_due", is_due)
         for drawn, batch in enumerate(run.batches(list(zip(*(part.split(16) for part in rows), strict=True)))):
             optimizer.zero_grad()
             nn.functional.cross_entropy(model(batch[0]), batch[1]).backward()

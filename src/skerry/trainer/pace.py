@@ -48,9 +48,12 @@ class Pace:
 
     def note_rollback(self, done: int, elapsed_s: float) -> None:
         """A site whose every try goes wrong rests for longer and longer, and meanwhile follows its peers by gossip."""
-        persists, self._rolled_back_at = done - self._rolled_back_at < RECOVERY_STEPS, done
+        persists, self._rolled_back_at = self.is_recovering(done), done
         self._rest_s = max(2 * self._rest_s, FIRST_REST_SHARE * self._cutoff_s) if persists else 0.0
         self._not_before_s = max(self._not_before_s, elapsed_s + self._rest_s)
+
+    def is_recovering(self, done: int) -> bool:
+        return done - self._rolled_back_at < RECOVERY_STEPS
 
     def is_over(self, done: int, elapsed_s: float) -> bool:
         """A site that is all but done gets a moment more, so that a hiccup does not decide how many steps it took."""

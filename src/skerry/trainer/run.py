@@ -279,12 +279,17 @@ class Run(Recording):
     def _is_mid_step(self) -> bool:
         return bool(self._source.loop) and self._optimizers.is_accumulating and not self._trainee.mixer.lacks_model
 
+    @property
+    def _relapses(self) -> bool:
+        """The next rollback would return to a checkpoint of this swelling, and peers would take that for no stride."""
+        return self._pace.is_recovering(self._trainee.feed.updates) and self._trainee.soundness.swells()
+
     def _await_step(self) -> bool:
         feed = self._trainee.feed
         if not self._frozen:
             self._inbox.listen(0)
         while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
-            if self._stepped and self._checkpointer.is_due() and not self._trainee.is_mid_update:
+            if self._stepped and self._checkpointer.is_due() and not (self._trainee.is_mid_update or self._relapses):
                 self._checkpoint()
             lacks_model = self._trainee.mixer.lacks_model
             wait_s = (self._pace.end_s if lacks_model else self._pace.due_s(feed.updates)) - self._elapsed_s()

@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 
 from skerry.formats.layout import Layout
+from skerry.learning.gossip.strides import ALONG
 from skerry.learning.masks import Norm, blanked, masks_of
 from skerry.tasks.tracing.buffers import check_start
 from skerry.tensors.masks import LONGEST_ROUNDED_FALL
@@ -44,6 +45,15 @@ class Soundness:
         self._infinities = {name: int(buffer.isinf().sum()) for name, buffer in buffers.items()}
         self._size = self._measure()
         self.scale = EARLY_SLACK * self._size / _parabola(0)
+
+    def resume(self, scale: float, steps: int) -> None:
+        """The model has been loaded from a checkpoint. Its very next steps must not swell it."""
+        self.scale = scale
+        self._swelling.restart(steps)
+
+    def swells(self) -> bool:
+        """Whether the latest steps have mostly made the weights larger, by however little."""
+        return self._swelling.has_begun()
 
     def holds(self, steps: int) -> bool:
         """Raises `BadInput` for a model that no rollback could make fit to average."""
@@ -80,7 +90,15 @@ class _Swelling:
     def __init__(self, weights: list[nn.Parameter]) -> None:
         self._weights, self._stride = weights, sum(weight.numel() for weight in weights) // SAMPLED_VALUES | 1
         self._masks = [None if (masks := masks_of(weight)) is None else self._picked(masks) for weight in weights]
-        self._earlier, self._earlier_steps = self._sample(), 0
+        self.restart(0)
+
+    def restart(self, steps: int) -> None:
+        self._earlier, self._earlier_steps = self._sample(), steps
+
+    def has_begun(self) -> bool:
+        move = self._sample() - self._earlier
+        is_along = move.dot(self._earlier) > ALONG * move.norm() * self._earlier.norm()
+        return bool(is_along and self._earlier.count_nonzero() >= FEWEST_VALUES)
 
     def shows(self, steps: int) -> bool:
         now, earlier = self._sample(), self._earlier

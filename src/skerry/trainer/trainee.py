@@ -282,7 +282,7 @@ class Trainee:
             raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
         if rest["mixer"]:
             self.mixer.load_state_dict(rest["mixer"])
-        self.soundness.scale = rest["soundness"]
+        self.soundness.resume(rest["soundness"], self.steps)
         return rest
 
     def _named_optimizers(self) -> dict[str, Optimizer]:
