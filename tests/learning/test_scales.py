@@ -456,3 +456,12 @@ def test_a_site_that_measures_anew_after_losing_its_disk_leaves_the_fleet_with_o
         running[index] = blank
     play(running, range(8, 24))
     assert all(np.array_equal(scales(site), scales(running[0])) for site in running)
+
+
+@pytest.mark.parametrize("rounds", [1, 3])
+def test_a_fleet_that_is_told_to_finish_before_any_site_has_a_profile_contributes(rounds):
+    play(sites := fleet(*[readings] * 4), range(rounds))
+    assert all(site.mixer.scales.is_unjudged for site in sites)
+    for site, progress in zip(sites, [rounds / ROUNDS] * 3 + [0.5], strict=True):  # the last was frozen meanwhile
+        site.mixer.scales.stop(progress)
+    assert [site.mixer.may_contribute for site in sites] == [True] * 3 + [False]

@@ -134,3 +134,31 @@ def test_a_site_that_meets_far_targets_in_the_run_says_so_and_goes_on_once_the_l
     )
     assert project.bundle("north").plan == plan and last_label(project, "north").left_out == 20
     assert not excluded_at_the_finish(project)
+
+
+SLOW_TO_READ = """
+def site_data(site):
+    import os, time
+    while os.path.exists({marker!r}):
+        time.sleep(0.1)
+    return rows(site.index, 0)
+"""
+
+
+def test_no_early_finish_leaves_sound_sites_without_a_model(project):
+    gate = project.folder / "gate"
+    (project.folder / "task.py").write_text(TASK + SLOW_TO_READ.format(marker=str(gate)))
+    project.set(start="in 1 s", duration="4 h")
+    project.add("merge", 'grace = "1 min"')
+    project.provision()
+    gate.touch()
+    for name in SITES:
+        project.start(name)
+    for name in SITES:
+        project.await_event(name, "caught_up")
+    wait_until(lambda: "has trained yet" in skerry("finish", project.observer, "--anyway", status=2), "the start")
+    gate.unlink()
+    wait_until(lambda: all(project.status(name)["trainer"]["steps"] for name in SITES), "steps")
+    assert "--anyway" in skerry("finish", project.observer, status=2)
+    skerry("finish", project.observer, "--anyway")
+    assert not excluded_at_the_finish(project)

@@ -98,6 +98,11 @@ def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_i
     skerry("verify", project.site("east"), status=1)
     skerry("verify", out / "average.safetensors")
 
+    assert not skerry_json("finish", project.observer)["quick"]
+    (project.observer / "cutoffs.json").unlink()
+    (project.observer / "cutoffs.json").mkdir()  # so the order cannot be noted, and stands all the same
+    assert skerry_json("finish", project.observer, "--quick")["quick"]
+    (project.observer / "cutoffs.json").rmdir()
     assert skerry_json("finish", project.observer)["quick"]
     manifest = skerry_json("fetch", project.observer, "--out", out, "--wait")["manifest"]
     assert manifest["stage"] == "final" and manifest["cut_short"]

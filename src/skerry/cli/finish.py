@@ -17,13 +17,13 @@ from skerry.planning.forecast import forecast
 @click.command("finish")
 @bundle_argument
 @click.option("--quick", is_flag=True, help="Also skip aligning, which costs accuracy.")
-@click.option("--anyway", is_flag=True, help="Finish although sites have yet to agree on a buffer, such as a codebook.")
+@click.option("--anyway", is_flag=True, help="Finish although sites have yet to agree on their scales or on a buffer.")
 @json_option
 def command(bundle_path: Path, quick: bool, anyway: bool, as_json: bool) -> None:
     """End training now, and merge. It takes the observer's bundle, and cannot be undone.
 
-    A few sites are given a signed order, which they pass on to the rest. Given while the fleet aligns, or with
-    --quick, it ends aligning too, and the fleet seals the best model that it has so far.
+    A few sites are given a signed order, which they pass on to the rest. With --quick, or as the run's first order
+    while the fleet aligns, it ends aligning too, and the fleet seals the best model that it has so far.
     """
     bundle = Bundle.open(bundle_path)
     ordered = uvloop.run(order_finish(bundle, quick=quick, anyway=anyway))

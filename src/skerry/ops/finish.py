@@ -1,6 +1,7 @@
 """Ordering a run to end its training now, or its aligning too. A few sites are told, and they tell the rest."""
 
 import asyncio
+import logging
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -21,9 +22,21 @@ from skerry.planning.buffers import check_buffers_settled
 from skerry.planning.forecast import forecast
 from skerry.storage.files import write_atomically
 
+log = logging.getLogger(__name__)
+
 ENOUGH_SITES = 3
 FIRST_BATCH = 4  # each later batch of sites is twice as large
 _CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
+_UNTRAINED = (
+    "no site that answers has trained yet, so the run would end without a model. "
+    "Try again once `status` shows some steps. To call the run off, stop the nodes"
+)
+_UNJUDGED = (
+    "the sites have yet to compare their raw readings and agree on scales, so the model would be poor, and one site "
+    "in a wrong unit would spoil it. Try again once `status` shows exchanges, or add --anyway"
+)
+_ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
+_ALIGNS_ON = "The fleet is aligning, as the earlier order asked. To end that too, add --quick."
 
 
 @dataclass(frozen=True)
@@ -57,7 +70,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
             replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
             return {site: reply for site, reply in replies if reply}
 
-        ordered, order = None, None
+        ordered, order, is_untrained = None, None, False
         for batch in _batches(len(plan.sites)):
             if ordered is None:
                 replies = await ask(batch, None)
@@ -67,10 +80,19 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 if (elapsed_s := max(clocks)) < 0:
                     raise BadInput(f"the run starts in {format_duration(-elapsed_s)}; to call it off, stop the nodes")
                 known_s, soon_s = min(reply.cutoff_s for reply in replies.values()), elapsed_s + plan.link.patience_s
+                readiness = [reply.readiness for reply in replies.values()]
+                if soon_s < known_s and {*readiness} == {"untrained"} and not bundle.settings.salvages:
+                    is_untrained = True
+                    continue
                 if soon_s < known_s and not anyway:
                     check_buffers_settled(plan.layout, plan.gossip, soon_s / plan.cutoff_s)
+                    if readiness.count("unjudged") > readiness.count("ready"):
+                        raise BadInput(_UNJUDGED)
                 is_aligning = any(reply.aligning for reply in replies.values())
-                quick |= is_aligning or any(reply.quick for reply in replies.values())
+                quick |= any(reply.quick for reply in replies.values())
+                if is_aligning and not quick:  # repeating an order never changes it
+                    quick = known_s == plan.cutoff_s
+                    log.warning(_ENDS_ALIGNING if quick else _ALIGNS_ON)
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
                 if ordered.cutoff_s == plan.cutoff_s and not quick:
@@ -80,9 +102,14 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
             if len(ordered.told) >= ENOUGH_SITES:
                 break
+    if not ordered and is_untrained:
+        raise BadInput(_UNTRAINED)
     if not ordered or not ordered.told:
         raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
-    write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
+    try:
+        write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
+    except OSError as error:
+        log.warning("The order stands, but cannot be noted here (%s), so `fetch --wait` may notice it late.", error)
     return _awaiting(ordered, plan, silent - heard)
 
 

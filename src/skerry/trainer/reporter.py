@@ -88,6 +88,7 @@ class Reporter:
         # A loop may not have shown its rows yet, and the daemon would keep the problem.
         is_early = self.state == "failed" or (self.state not in _FROZEN and self._trainee.feed.drawn < self._least_rows)
         refusal = self._trainee.mixer.scales.refusal if is_early else self._trainee.refusal
+        awaits_verdict = self._trainee.mixer.scales.awaits_verdict
         status = TrainerStatus(
             state=self.state,
             problem=printable(refusal or "; ".join(filter(None, problems))) or None,
@@ -107,6 +108,7 @@ class Reporter:
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
             data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes(), *filter(None, [self.doubt])))),
+            readiness="untrained" if self._trainee.may_show_a_row else "unjudged" if awaits_verdict else "ready",
         )
         if self._trainee.size.rows is not None:  # a loop has not yet shown rows enough to hide each
             status = replace(status, loss=None, accuracy=None, score=None)

@@ -370,7 +370,7 @@ class Run(Recording):
             self._inbox.listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
-        self._trainee.mixer.scales.stop()
+        self._trainee.mixer.scales.stop(self.progress)
         self._trainee.mixer.strides.finish()
         if changed:
             self._write_last_checkpoint()

@@ -40,6 +40,7 @@ ROOM_SHARE = 0.5  # of the run, after which a column that is widened has less ti
 MEND_SHARE = 0.75  # of the run, after which too little is left to train anew on mended data
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
+MISSED_ROUNDS = 4  # a site that has heard a peer within so many is not cut off
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
 FAR_READINGS = "{} is far from its usual values in {} of the rows. They train as they are, so mask a fault"
@@ -69,7 +70,8 @@ class FleetScales:
         self._batches = self._greetings = self._quiet = 0
         self._is_new = True  # its scales come from nowhere yet
         self._began: float | None = None
-        self._progress = 0.0
+        self._progress = self._heard_at = 0.0
+        self._has_ended_early = False
         self._dwarfed: tuple[str, int, int] | None = None
         self._checks_left, self.has_new_data = 0, False  # see `check_anew`
         self._forget()
@@ -103,7 +105,16 @@ class FleetScales:
     def is_unjudged(self) -> bool:
         """Whether it has trained on raw readings, and has yet to compare them with another site's."""
         is_alone = self._panel.profiles == [self.own] if self.own.batches else self._batches > 0
-        return is_alone and self._gossip.rounds >= AMPLE_ROUNDS and self.has_raw_readings and not self.own.kept
+        return is_alone and self._is_to_be_judged
+
+    @property
+    def awaits_verdict(self) -> bool:
+        return self.holds_back and not self.refusal and self._is_to_be_judged
+
+    @property
+    def _is_to_be_judged(self) -> bool:
+        has_rounds = self._gossip.rounds >= AMPLE_ROUNDS and not self._has_ended_early
+        return has_rounds and self.has_raw_readings and not self.own.kept
 
     def notes(self) -> list[str]:
         """They reach the observer, so they quote no value."""
@@ -160,8 +171,12 @@ class FleetScales:
             self._sum_up(progress)
         self.before_step(progress)
 
-    def stop(self) -> None:
-        """No batch moves the scales any more. Those of a site that nobody has judged must not reach the average."""
+    def stop(self, progress: float = 1.0) -> None:
+        """No batch moves the scales any more. Those of a site that nobody has judged must not reach the average.
+
+        An order may end training before even the peers that it has just met have a profile. That is as without gossip.
+        """
+        self._has_ended_early |= progress < 1 and (progress - self._heard_at) * self._gossip.rounds <= MISSED_ROUNDS
         if self._batches and not self.own.batches:
             self._sum_up(self._progress)
         self._measure(False)
@@ -199,7 +214,8 @@ class FleetScales:
         meters = {each.scaling.name: each.meter.state_dict() for each in self._scalers}
         profiles = np.frombuffer(encode([self.own, *self._panel.profiles]), np.uint8).copy()
         counts = [self._batches, self._began]
-        return {"meters": meters, "readings": self._readings.state_dict(), "profiles": profiles, "counts": counts}
+        state = {"meters": meters, "readings": self._readings.state_dict(), "profiles": profiles, "counts": counts}
+        return state | {"heard_at": self._heard_at}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """An earlier release's has no meters. If it has no profiles, its scales stay until the site has measured."""
@@ -214,6 +230,7 @@ class FleetScales:
         if "profiles" in state:
             self.own, *profiles = decode(np.asarray(state["profiles"]).tobytes(), list[Profile])
             self._batches, self._began = state["counts"]
+            self._heard_at = state.get("heard_at", 0.0)
             self._panel.add(profiles)
             self._obey()
 
@@ -265,6 +282,7 @@ class FleetScales:
         self._obey()
 
     def _hear(self, encoded: bytes) -> Offer:
+        self._heard_at = self._progress
         if self._panel.add((offer := decode(encoded, Offer)).profiles):
             self._quiet = 0
             self._obey()
