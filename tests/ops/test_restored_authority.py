@@ -6,6 +6,7 @@ import time
 import pytest
 
 from tests.ops.projects import skerry
+from tests.ops.test_doctor import failures
 from tests.ops.test_pinning import start_node
 
 
@@ -71,3 +72,30 @@ def test_an_edit_after_a_restore_gives_a_new_plan_or_is_refused(project, monkeyp
     project.fleet.write_text(project.fleet.read_text().replace(f"\n{line}\n", "\n"))
     project.provision()
     assert project.bundle("north").plan == plan
+
+
+@pytest.mark.parametrize("edited", ["plan", "task"])
+def test_no_salvage_follows_a_draft_that_the_backup_holds(project, tmp_path, monkeypatch, edited):
+    def salvage(out, status=0):
+        return skerry("salvage", project.fleet, "--out", out, "--start", "in 1 h", "--name", out.name, status=status)
+
+    project.provision()
+    backup = shutil.copytree(project.folder / "authority", tmp_path / "backup")
+    if edited == "plan":
+        project.set(start="in 30 min")
+    else:
+        (task := project.folder / "task.py").write_text(task.read_text() + "# mended")
+    project.provision()
+    with (stuck := project.bundle("north")).occupy():
+        shutil.rmtree(project.folder / "authority")
+    backup.rename(project.folder / "authority")
+    monkeypatch.setattr("time.time", lambda now=time.time: now() + 7200)
+    assert f"another {edited}" in salvage(project.out, status=2)
+    if edited == "plan":
+        salvage(tmp_path / "elsewhere")
+        machine = shutil.copytree(stuck.path, tmp_path / "machine")
+        shutil.copytree(tmp_path / "elsewhere/sites/north", machine, dirs_exist_ok=True)
+        assert "no checkpoint here" in failures(machine)["bundle"]
+    project.provision()
+    salvage(project.out)
+    assert project.bundle("north").settings.stuck.plan == stuck.plan.digest

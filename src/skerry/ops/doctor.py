@@ -9,6 +9,7 @@ from importlib.metadata import version
 from skerry.daemon.inspection import torch_version
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle, ParentMissing
+from skerry.fleet.state_owner import read_owners
 from skerry.fleet.units import format_bytes
 from skerry.formats.plan import OBSERVER
 from skerry.ops.finding import Finding
@@ -54,6 +55,14 @@ def _check_bundle(bundle: Bundle) -> str:
     for file in bundle.identity_dir.iterdir():
         if file.stat().st_mode & 0o077:
             raise BadInput(f"other users may read {file}; run chmod 600 on it")
+    if (stuck := bundle.settings.stuck) and bundle.salvaged_state_dir:
+        found = (read_owners(folder, bundle.name) for folder in (bundle.path, bundle.salvaged_state_dir.parent))
+        plans = {owners.state.plan for owners in found if owners and owners.state.run == bundle.settings.salvages}
+        if plans and stuck.plan not in plans:
+            raise BadInput(
+                f'this salvages another plan of "{bundle.settings.salvages}" than this site has trained under, so it '
+                "would find no checkpoint here. Provision the stuck run with this site's plan, and salvage again"
+            )
     earlier = "; an earlier run's files will move to earlier/" if bundle.holds_earlier_run else ""
     return f'{bundle.name} in the run "{bundle.plan.name}", plan {bundle.settings.plan[:12]}{earlier}'
 

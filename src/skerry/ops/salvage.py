@@ -19,13 +19,16 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skerry.errors import BadInput
+from skerry.fleet.bundle import PLAN_FILE, Bundle
 from skerry.fleet.cells import FEWEST_SITES
 from skerry.fleet.config import Fleet, Start
 from skerry.fleet.schema import site_index
+from skerry.fleet.task_folder import content_digest
 from skerry.fleet.units import Budget, format_time, list_names
+from skerry.formats.migration import read_plan
 from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.pinning import settings_differences
-from skerry.ops.provision import as_salvage, present_run, salvaged_in, unrecorded_salvage
+from skerry.ops.provision import as_salvage, observer_folder, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
 from skerry.planning.core import with_core_of
 from skerry.planning.gossip import gossip_bytes
@@ -36,6 +39,7 @@ from skerry.planning.request import PlanRequest, request_of
 log = logging.getLogger(__name__)
 
 _KEPT_TABLES = "training.", "merge.", "link."
+_RESTORED = "If it comes from a backup, first provision the stuck run again, which keeps the sites' plan"
 LOWER_BITS = (4.0, 3.0, 2.0)  # what a small budget may bring the precision down to
 
 
@@ -72,7 +76,14 @@ def plan_salvage(
 def _stuck_record(fleet: Fleet, out: Path) -> Record:
     """Of the run that trained, if the stuck one is itself a salvage."""
     if (record := last_record(fleet) or unrecorded_salvage(fleet, out, fleet.run.name)) is None:
-        raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
+        raise BadInput(
+            f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file. {_RESTORED}'
+        )
+    if unlike := _unlike_bundles(record, out):
+        raise BadInput(
+            f'--out: the bundles in {out} have {unlike} of "{record.plan.name}" than {authority_folder(fleet)} has '
+            f"recorded. Nothing was written. {_RESTORED}. If the sites never got those bundles, choose another --out"
+        )
     salvages = record.inputs and record.inputs.salvages
     if trained := salvages[0] if salvages else salvaged_in(out, record.plan):
         return _stuck_record(dataclasses.replace(fleet, run=fleet.run.model_copy(update={"name": trained})), out)
@@ -81,6 +92,18 @@ def _stuck_record(fleet: Fleet, out: Path) -> Record:
     if (present := present_run(fleet, out)).plan != record.plan:  # an earlier release recorded only the plan
         raise BadInput(f"{fleet.path} is not as it was when the stuck run was provisioned; undo the changes")
     return present
+
+
+def _unlike_bundles(record: Record, out: Path) -> str | None:
+    """A salvage of a draft would find no checkpoint, and would overwrite the last copy here of the sites' plan."""
+    with suppress(BadInput):
+        if (plan := read_plan(observer_folder(out) / PLAN_FILE)) != record.plan:
+            return "another plan" if plan.name == record.plan.name else None
+        listed = Bundle.open(observer_folder(out)).settings.task_files
+        files = record.inputs.task_files if record.inputs else {}
+        if listed and files and listed != {name: content_digest(content) for name, content in files.items()}:
+            return "another task"
+    return None
 
 
 def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[SitePlan, ...]:
