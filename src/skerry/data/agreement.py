@@ -24,7 +24,7 @@ ADVICE = (
     'columns with features={"name": "column"}.'
 )
 WHOLE_FLEET = "<fleet>"  # in place of a site's name
-_FEATURE, _LABEL = "feature", "label"
+_FEATURE, _LABEL, _CLASS = "feature", "label", "class of"
 
 
 @dataclass(frozen=True)
@@ -41,7 +41,7 @@ class Meaning:
             if (words := options.categories.get(column_key(column))) is not None:
                 lists[f"category of {column_key(name)}"] = words
         if options.classes is not None:
-            lists[f"class of {', '.join(map(column_key, options.labels))}"] = options.classes
+            lists[f"{_CLASS} {', '.join(map(column_key, options.labels))}"] = options.classes
         return cls(lists | ({_LABEL: options.labels} if len(options.labels) > 1 else {}))
 
     @classmethod
@@ -65,7 +65,7 @@ class Meaning:
 
     def difference(self, fleets: "Meaning", *, of_features: bool = True) -> str | None:
         for what, names in self.lists.items():
-            usual_names = fleets.lists.get(what, names)
+            usual_names = fleets.lists.get(what) or self._under_another_label(what, fleets) or names
             are_renamed = what == _LABEL and set(map(column_key, names)).isdisjoint(map(column_key, usual_names))
             if are_renamed or (what in (_FEATURE, _LABEL) and not of_features):
                 continue
@@ -75,6 +75,15 @@ class Meaning:
                     kind, of, column = what.partition(" of ")
                     return f"{kind} {number}{of}{column} is {own_text}, where the fleet's is {usual_text}"
         return None
+
+    def _under_another_label(self, what: str, fleets: "Meaning") -> Sequence[str] | None:
+        """The fleet's classes, if this is its table and moves one. Words of a site's own stand for those in place."""
+        usual = next((names for each, names in fleets.lists.items() if each.startswith(_CLASS)), None)
+        if not (usual and what.startswith(_CLASS)) or self.key[0] != fleets.key[0]:
+            return None
+        places = {column_key(name): place for place, name in enumerate(usual)}
+        is_moved = any(places.get(column_key(name), at) != at for at, name in enumerate(self.lists[what]))
+        return usual if is_moved or len(usual) != len(self.lists[what]) else None
 
 
 @dataclass(frozen=True)
@@ -159,7 +168,7 @@ def class_names(site: str, columns: Sequence[str] | None) -> list[str]:
     """Or those of the flags. They may reach the observer, so they are the bundle's, or stand in the program."""
     lists = [*Meaning.from_bundle(columns or ()).lists.items()]
     lists += [each for read in _own_reads(site) for each in read.meaning.lists.items() if each[0] not in read.unwritten]
-    found = {tuple(map(str, names)) for what, names in lists if what == _LABEL or what.startswith("class of")}
+    found = {tuple(map(str, names)) for what, names in lists if what == _LABEL or what.startswith(_CLASS)}
     return [*found.pop()] if len(found) == 1 else []
 
 

@@ -52,6 +52,7 @@ class Converter:
         self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
         self._nameless_rows = 0
+        self._marks: dict[str, tuple[str, Path]] = {}  # by column: its only mark in the first file that had just one
         self._kinds_of_time: set[bool] = set()
         self._read: set[str] = set()  # the keys of the columns
 
@@ -83,6 +84,7 @@ class Converter:
             self._check_columns(chunk)
             self._read = set(map(column_key, (*options.named_columns, *self.features)))
         self._check_points(chunk)
+        self._check_marks(chunk)
         if options.joins_readings and not options.group:
             self._check_one_turbine(chunk)
         parts = [self._feature(chunk, name) for name in self.features]
@@ -148,6 +150,18 @@ class Converter:
             problem = 'has a point that may group thousands. Pass decimal="," if it does, and decimal="." if not'
             raise self._fault(names[found[0]], found[1], problem)
         self._has_decimal_point = found
+
+    def _check_marks(self, chunk: Chunk) -> None:
+        """`decimal` holds for every file, so in one from another locale 21.577 would be read as 21577."""
+        if not (self._options.decimal and chunk.delimiter) or self._rows_done:
+            return
+        marks = {name: fields.only_mark(chunk[name]) for name in (*self.features, *self._options.labels)}
+        for name, mark in marks.items() if len({*marks.values()} - {None}) == 1 else ():
+            if mark and (first := self._marks.setdefault(name, (mark, chunk.file)))[0] != mark:
+                raise BadInput(
+                    f'{chunk.file}: the numbers of "{name}" have only "{mark}", and those in {first[1].name} only '
+                    f'"{first[0]}". Save all files with one decimal mark, or read each kind with a call of its own.'
+                )
 
     def _check_one_turbine(self, chunk: Chunk) -> None:
         """A column tells turbines apart if it is called so, or if a few words take turns in it."""

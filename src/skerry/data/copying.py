@@ -31,7 +31,7 @@ from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
 COPY_VERSION = 6
-RULES_VERSION = 4  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
+RULES_VERSION = 5  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time

@@ -19,7 +19,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from skerry.data.fields import BOOLEANS, Chunk
-from skerry.data.header import STAMP, Header, find_header, lists_another_order, moves_a_name, split_rows
+from skerry.data.header import MORE_CELLS, STAMP, Header, find_header, lists_another_order, moves_a_name, split_rows
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.summaries import MOST_FOOT_LINES, Averages, Summaries
 from skerry.errors import BadInput
@@ -127,6 +127,9 @@ class _Body:
         left_out = self._stretch + np.append(places[:-1][is_row], places[-1]) - np.arange(is_row.sum() + 1)
         self._stretch = int(left_out[-1])
         columns = [column.combine_chunks() for column in (table if is_row.all() else table.filter(is_row)).columns]
+        for spare in columns[len(columns) - self._header.spare_cells :]:
+            if pc.any(pc.match_substring_regex(spare, r"[^\s\x00\x1a]")).as_py():
+                raise BadInput(f"{self._shown}: {MORE_CELLS}")
         named = zip(self._header.names, columns, strict=True)
         return Chunk.of(self._shown, named, self._header.delimiter, left_out[:-1])
 

@@ -30,6 +30,8 @@ _DATE = re.compile(
     r"(\d{1,4})([-./ ])(\d{1,2}|[A-Za-z]{3,9})[-./ ](\d{1,4})"
     r"(?:(,? |T)\d{1,2}:\d\d(:\d\d)?([.,]\d+)?( [AP]M)?)?"
 )
+WHOLE_CODE = r"^(-?\d+)[.,]00?$"  # beside a gap, pandas writes 101 as 101.0
+_DAYS_END = r"(\d,?[ T])24(:00(?::00(?:[.,]0+)?)?(?:$|[-+Z ]))"
 _SHORTHANDS = {"%F": "%Y-%m-%d", "%T": "%H:%M:%S", "%R": "%H:%M", "%D": "%m/%d/%y", "%e": "%d"}  # of C's strptime
 _COMPACT_ENDS = "%m%d%H%M%S", "%m%d%H%M", "%m%d%H", "%m%d"  # of stamps in digits, after the year
 
@@ -42,6 +44,7 @@ class Chunk:
     columns: list[tuple[str, Column]]  # with the names as the file spells them
     delimiter: str | None
     left_out: NDArray[np.int64] | None  # for each row, how many of the file's lines were left out before it
+    indexes: Sequence[tuple[str, Column]] = ()  # are read only if they are asked for
 
     @classmethod
     def of(
@@ -52,8 +55,11 @@ class Chunk:
         left_out: NDArray[np.int64] | None = None,
     ) -> Self:
         """Leaves out a table's row numbers, which pandas saves unnamed or under a name of its own."""
-        named = [each for each in columns if not re.fullmatch("|__index_level_.*|unnamed: .*", column_key(each[0]))]
-        return cls(file, named, delimiter, left_out)
+        named, indexes = list[tuple[str, Column]](), list[tuple[str, Column]]()
+        for name, column in columns:
+            if key := column_key(name):
+                (indexes if re.fullmatch("__index_level_.*|unnamed: .*", key) else named).append((name, column))
+        return cls(file, named, delimiter, left_out, indexes)
 
     def __len__(self) -> int:
         return len(self.columns[0][1]) if self.columns else 0
@@ -71,7 +77,7 @@ class Chunk:
     @cached_property
     def _by_key(self) -> dict[str, list[tuple[str, Column]]]:
         found: dict[str, list[tuple[str, Column]]] = {}
-        for name, column in self.columns:
+        for name, column in (*self.columns, *self.indexes):
             found.setdefault(column_key(name), []).append((name, column))
         return found
 
@@ -99,6 +105,9 @@ def numbers(column: Column, options: Options) -> NDArray[Any]:
         with suppress(ValueError):
             sentinels.append(float(text.replace(",", ".") if options.decimal == "," else text))
     stored = np.array(sentinels, values.dtype if values.dtype.kind == "f" else None)
+    if values.dtype == np.float64:  # it may have been widened
+        with np.errstate(over="ignore"):
+            stored = np.append(stored, stored.astype(np.float32))
     if sentinels and (is_gap := np.isin(values, stored)).any():
         return np.where(is_gap, np.nan, values)
     return values
@@ -115,6 +124,8 @@ def _parse(given: Column, options: Options) -> NDArray[Any]:
         raise NotANumber(0, "is a time")
     if pa.types.is_floating(column.type):
         return _numpy(column)
+    if pa.types.is_decimal(column.type):  # a direct cast need not give the nearest float
+        return _numpy(column.cast(pa.string()).cast(pa.float64()))
     if is_text(column) and options.missing_values:  # as the file writes them
         column = _present(pc.utf8_trim_whitespace(column), options)
     if is_text(column) and options.decimal == ",":
@@ -170,10 +181,20 @@ def doubtful_point(columns: Sequence[Any]) -> tuple[int, int] | bool:
     return next(((place, row) for place, row in enumerate(rows) if row >= 0), False)
 
 
+def only_mark(column: Any) -> str | None:
+    """The one mark that a column's numbers have, if many have it. It may group thousands, or be the decimal one."""
+    counts = {mark: pc.sum(pc.match_substring(column, mark), min_count=0).as_py() for mark in ".,"}
+    return max(counts, key=counts.__getitem__) if not min(counts.values()) and max(counts.values()) >= 8 else None
+
+
 def positions(column: Column, known: Sequence[str], problem: str, options: Options) -> NDArray[np.float64]:
     """Each cell's position among the `known` names."""
-    words = _folded(_arrow(column))
-    found = pc.index_in(words, _folded(pa.array(known, pa.string())))
+    words, names = _folded(_arrow(column)), _folded(pa.array(known, pa.string()))
+    if (found := pc.index_in(words, names)).null_count:
+        words, names = (
+            pc.replace_substring_regex(each, WHOLE_CODE, r"\1") for each in (_present(words, options), names)
+        )
+        found = pc.coalesce(found, pc.index_in(words, names))
     require(pc.or_(found.is_valid(), _present(words, options).is_null()), problem)
     return _numpy(found.cast(pa.float64()))
 
@@ -199,16 +220,18 @@ def seconds(given: Column, options: Options) -> tuple[NDArray[np.float64], bool]
 
     Those stay as they are.
     """
-    column = _arrow(given)
+    column, ends_day = _arrow(given), np.zeros(1, bool)
     if not is_text(column) and not pa.types.is_temporal(column.type) and not options.time_format:
         column = pa.array(numbers(column, options).astype(np.float64))
     elif not pa.types.is_temporal(column.type):
-        column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options)
+        words = _present(pc.utf8_trim_whitespace(column.cast(pa.string())), options)
+        ends_day = _numpy(pc.match_substring_regex(words, _DAYS_END).fill_null(False))
+        column = _times(pc.replace_substring_regex(words, _DAYS_END, r"\100\2") if ends_day.any() else words, options)
     if pa.types.is_temporal(column.type):
         require([not pa.types.is_time(column.type)], "is a time of day. Name a column that has the date too")
         kind = pa.duration("us") if pa.types.is_duration(column.type) else pa.timestamp("us")
         column = column.cast(kind, safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
-        return _numpy(pc.divide(column, 1e6)), False
+        return _numpy(pc.divide(column, 1e6)) + 86_400 * ends_day, False
     if options.window and (form := _compact_format(_numpy(column))):
         raise BadField(0, f'is a date in digits, so each new day would look like a gap. Pass time_format="{form}"')
     return _numpy(column), True
@@ -218,7 +241,8 @@ def _times(words: Any, options: Options) -> Any:
     if stated := options.time_format:
         form = re.sub("%.", lambda code: _SHORTHANDS.get(code[0], code[0]), stated)
         distinct = words.dictionary_encode()  # pyarrow is quicker, but takes 26 for a year and 31 February for a day
-        parsed = (_strptime(word, form) for word in distinct.dictionary.to_pylist())
+        midnight = re.sub(r"(?<=%[dmYybB])[ ,T]+%[HI](\W*%[MSfp])+$", "", form)  # a spreadsheet leaves that time off
+        parsed = (_strptime(word, form) or _strptime(word, midnight) for word in distinct.dictionary.to_pylist())
         times = pa.array(parsed, pa.timestamp("us")).take(distinct.indices)
         require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{stated}". Change that')
         return times

@@ -30,7 +30,7 @@ def label_files(path: Path, options: Options) -> dict[str, Path]:
     return {name: file for name, file in beside.items() if file.is_file()}
 
 
-def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]:
+def find_files(source: str | Path, options: Options, notes: Notes, *, may_be_empty: bool = False) -> list[Path]:
     if not source:
         raise BadInput("read_rows was given no path. Fill in this site's `data` column in the roster.")
     given = Path(source).expanduser()
@@ -47,7 +47,7 @@ def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]
         if (backup := BACKUP.fullmatch(file.name)) and _has_original(file, file.parent / backup[1], files):
             files.remove(file)
             notes.add("backups of other files, not read", file=file)
-    if not files:
+    if not (files or may_be_empty):
         left_out = "".join(f"; {note}" for note in notes.sentences())
         raise BadInput(f"{path}: no Parquet, CSV or NumPy file is there{left_out}. Check the path.")
     _refuse_doubles(files, options)

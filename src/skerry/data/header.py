@@ -10,13 +10,18 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from skerry.data.fields import BOOLEANS, GAPS
+from skerry.data.fields import BOOLEANS, GAPS, WHOLE_CODE
 from skerry.data.options import Notes, Options, column_key
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 
 DELIMITERS = ",;\t|"
 MOST_UNIT_ROWS = 3
+LEAST_NUMBERED = 16
+MORE_CELLS = (
+    "its rows have more cells than there are headings, as where rows begin with their names or numbers. Give the "
+    'header an empty heading for that column, or name every column with names=["row", ...] and pass skip_lines=.'
+)
 STAMP = r"\d{1,4}[-./ ](\d{1,2}|[A-Za-z]{3,9})[-./ ]\d{1,4}|\d{1,2}:\d\d|(19|20)\d\d[01]\d[0-3]\d"  # how one begins
 _UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."
 _NUMBER_LIKE = re.compile(r"[-+]?[.,]?\d(?!/)")  # 1/min is a unit
@@ -30,6 +35,7 @@ class Header:
     delimiter: str
     names: list[str]
     lines: int  # from the top of the file to the first row
+    spare_cells: int = 0  # that rows have beyond the headings, and that `names` ends with
 
 
 def split_rows(lines: list[str], delimiter: str) -> Iterator[Line]:
@@ -79,12 +85,23 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
     notes.add("lines above a header, left out", max(0, place), shown)
     notes.add("lines of words above the first row, taken as units", len(above) + len(under) - place - 1, shown)
 
+    spare_cells = 0
     if first is not None:
         while not names[-1] and len(names) > len(first):
             names = names[:-1]
         if not any(first[len(names) :]):  # rows that end in a delimiter
-            names = names + [""] * (len(first) - len(names))
-    return Header(header.delimiter, names, under[-1][0] if under else header.lines)
+            spare_cells = max(0, len(first) - len(names))
+    if spare_cells and next(_read_cells(["0"], names, options), None) and _count_up(below[len(under) :]):
+        raise BadInput(f"{shown}: {MORE_CELLS}")
+    return Header(header.delimiter, names + [""] * spare_cells, under[-1][0] if under else header.lines, spare_cells)
+
+
+def _count_up(rows: list[Line]) -> bool:
+    """Whether the first cells number the rows."""
+    firsts = [cells[0] for _, cells in rows]
+    return len(firsts) >= LEAST_NUMBERED and any(
+        firsts == [str(n + start) for n in range(len(rows))] for start in (0, 1)
+    )
 
 
 def moves_a_name(cells: list[str], names: list[str]) -> bool:
@@ -137,7 +154,8 @@ def _read_cells(cells: list[str], names: list[str], options: Options) -> Iterato
     for name, cell in zip(map(column_key, names), cells, strict=False):
         if name in labels or name in read:
             words = options.classes if name in labels else options.categories.get(name)
-            yield column_key(cell), None if words is None else list(map(column_key, words))
+            key, keys = column_key(cell), None if words is None else list(map(column_key, words))
+            yield key if keys is None or key in keys else re.sub(WHOLE_CODE, r"\1", key), keys
 
 
 def _gaps(options: Options) -> set[str]:

@@ -85,12 +85,15 @@ def read_rows(
         cache: the folder for the copy, which is made again when the files change. By default ~/.cache/skerry.
     """
     by_column = missing_values if isinstance(missing_values, Mapping) else {}
+    renamed = features.items() if isinstance(features, Mapping) else ()
     try:
+        words = {column_key(name): _listed(each) or [] for name, each in (categories or {}).items()}
+        own = {column_key(str(name)): column_key(str(column)) for name, column in renamed}
         options = Options(
             label=label if isinstance(label, str) else _listed(label),
             features=_listed(features.values() if isinstance(features, Mapping) else features),
             classes=_listed(classes),
-            categories={column_key(name): _listed(words) or [] for name, words in (categories or {}).items()},
+            categories={name if name in own.values() else own.get(name, name): each for name, each in words.items()},
             regression=regression,
             dtype=np.dtype(dtype).name,
             missing=missing,
@@ -135,6 +138,8 @@ def _listed(names: Iterable[object] | str | float | None) -> list[str] | None:
 
 
 def _check(options: Options) -> None:
+    if not all(isinstance(name, str | None) for name in (options.time, options.group)):
+        raise ValueError("time= and group= each name one column; join a date and a time of day in the files")
     if options.missing not in (None, "drop", "fill"):
         raise ValueError(f'missing={options.missing!r}; pass "drop" or "fill"')
     if options.decimal not in (None, ".", ","):

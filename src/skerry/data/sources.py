@@ -52,7 +52,8 @@ def read_chunks(
                 if suffix == ".npz":
                     yield from _read_arrays(shown, {Path(name).stem: Path(folder, name) for name in archive.namelist()})
                 else:
-                    for member in find_files(folder, options, notes):
+                    notes.add("empty files", not members, shown)
+                    for member in find_files(folder, options, notes, may_be_empty=True):
                         inside = shown / member.relative_to(folder)
                         yield from read_chunks(member, inside, options, notes, scratch, snapshot, averages)
         else:

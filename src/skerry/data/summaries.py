@@ -15,9 +15,12 @@ from skerry.data.options import Options, column_key
 from skerry.errors import BadInput
 
 MOST_FOOT_LINES = 10
+MANY_TIMES = 100  # more than a site has turbines
+RARE_SHARE = 0.1  # if more lines have an empty time, it is not one that each row has
 _SUM = r"((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)"
 _TOTAL = rf"(?i)^\s*{_SUM}([^\pL\d_-]|$)|(^|\s){_SUM}[\s:]*$"  # a word of its own, first or last
 _AVERAGE = r"(?i)(^|\s)(average|mean)[\s:]*$"
+_STATISTIC = r"(?i)^\s*(min(imum)?|max(imum)?|avg|median|mittel(wert)?|std\.? ?(dev)?|count)[\s:.]*$"
 _WEEKDAY = r"(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? +"
 _MONTH_FIRST = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?[-/ ]+\d\d?(st|nd|rd|th)?[-/, ]+\d"
 _TIME = rf"(?i)^\s*({_WEEKDAY})?({STAMP}|{_MONTH_FIRST})"
@@ -52,7 +55,7 @@ class Averages:
 
 
 class Summaries:
-    """They begin with a word where rows begin with a time, or end the file and lack a time or number that rows have.
+    """They lack the time that rows have, or end the file and lack a time or number that rows have.
 
     Many such lines in a row must be called totals, or they could as well be rows, and are refused.
     A line with a word among its values is none: it may be the header of columns in another order.
@@ -125,6 +128,11 @@ class Summaries:
             lengths[0] += self._last_run
             self._last_run = int(lengths[-1])
             self._refuse_many(int(lengths.max()))
+            found |= _are_rare_blanks(cells)
+        elif has_times and self._is_unread:  # a later column may hold a date that some turbines lack, as of a service
+            found = _match(cells, _STATISTIC) | (
+                _are_rare_blanks(cells) & (len(cells.unique()) > min(len(cells) / 2, MANY_TIMES))
+            )
         self._foot = int(has_digit[::-1].argmax()) if has_digit.any() else self._foot + len(cells)
         if is_last and 0 < (foot := self._foot) == self._rows - self._rows_with_digits:
             if has_times and self._is_unread:
@@ -149,6 +157,12 @@ def _match(cells: Any, pattern: str) -> NDArray[np.bool_]:
 def _are_called(cells: Any, rows_are_averages: bool) -> NDArray[np.bool_]:
     is_average = _match(cells, _AVERAGE)
     return _match(cells, _TOTAL) | (is_average & ~_match(cells, r"\d") if rows_are_averages else is_average)
+
+
+def _are_rare_blanks(cells: Any) -> NDArray[np.bool_]:
+    runs = np.cumsum(~(is_blank := _match(cells, r"^\s*$")))
+    is_short = np.bincount(runs, is_blank, minlength=1)[runs] <= MOST_FOOT_LINES
+    return np.asarray(is_blank & is_short & (is_blank.sum() <= RARE_SHARE * len(cells)))
 
 
 def _are_gaps(cells: Any) -> NDArray[np.bool_]:
