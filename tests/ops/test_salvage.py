@@ -1,6 +1,7 @@
 """A salvage follows from the stuck run's record, whatever has become of the fleet file, the task and the data."""
 
 import asyncio
+import dataclasses
 import json
 import shutil
 from pathlib import Path
@@ -12,8 +13,10 @@ import pytest
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.learner import FolderLearner
+from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.ops.salvage import plan_salvage
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.scales import fold
 from skerry.trainer.aligning.judging import judge
@@ -294,3 +297,15 @@ def test_a_salvage_that_was_mended_after_a_restore_can_be_repeated(project, pass
     assert project.bundle("north").plan == plan
     salvage(project, start="in 2 h", status=2 * (waited_s > 3600))
     assert (project.bundle("north").plan == plan) == (waited_s > 3600)
+
+
+def test_a_salvage_keeps_whole_passes_and_pays_for_a_new_overlay(project):
+    add_sites(project, *"abcd")
+    project.set(budget="100 MB", duration="1 h")
+    project.add("merge", 'turns = "whole"\ncell_size = 4')
+    project.provision()
+    fleet = load_fleet(project.fleet)
+    link = fleet.link.model_copy(update={"packet_overhead_bytes": 92})
+    fleet = dataclasses.replace(fleet, link=link, overlay=SimpleNamespace(relays=["relay"]))
+    plan = plan_salvage(fleet, project.out, "again", parse_start("in 1 h"), None, []).plan
+    assert plan.align.visits and plan.link.packet_overhead_bytes == 92 and plan.link.overlay_bytes

@@ -38,7 +38,7 @@ from skerry.planning.request import PlanRequest, request_of
 
 log = logging.getLogger(__name__)
 
-_KEPT_TABLES = "training.", "merge.", "link."
+_KEPT_TABLES = "training.", "merge."
 _RESTORED = "If it comes from a backup, first provision the stuck run again, which keeps the sites' plan"
 LOWER_BITS = (4.0, 3.0, 2.0)  # what a small budget may bring the precision down to
 
@@ -67,7 +67,12 @@ def plan_salvage(
             f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
             "its bundles again, or give this salvage a name of its own"
         )
-    request, plan = _best([_request(stuck, name, start, roster) for roster in rosters])
+    request, plan = _best(requests := [_request(fleet, stuck, name, start, roster) for roster in rosters])
+    if stuck.request.turns == "whole" and plan.align and not plan.align.visits:
+        try:
+            request, plan = _best([dataclasses.replace(each, turns="whole") for each in requests])
+        except BadInput:
+            log.warning("The sites and the budget that are left allow no whole passes, so the salvage sketches them.")
     if stuck.plan.align and not plan.align:
         log.warning("The budget does not pay for aligning, so the salvage ends with the average. See --budget.")
     return Record(plan, start.delay_s, request, inputs)
@@ -133,7 +138,7 @@ def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | Non
     return [tuple(replace(site, budget_bytes=site.budget_bytes - gossiped_bytes) for site in sites), sites]
 
 
-def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
+def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
     plan = stuck.plan
     structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
     core_values = plan.gossip.core_values or None
@@ -143,6 +148,8 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
         name=name,
         start_unix_s=start.unix_s,
         sites=sites,
+        relays=len(fleet.overlay.relays) if fleet.overlay else 0,
+        packet_overhead_bytes=fleet.link.packet_overhead_bytes if fleet.overlay else plan.link.packet_overhead_bytes,
         layout=replace(plan.layout, structure=structure),
         least_rows=plan.training.least_rows,
         standardize=plan.training.standardize,
