@@ -52,7 +52,7 @@ class Soundness:
         self._swelling.restart(steps)
 
     def swells(self) -> bool:
-        """Whether the latest steps have mostly made the weights larger, by however little."""
+        """Whether the latest steps have made the weights much larger, or have done little else."""
         return self._swelling.has_begun()
 
     def holds(self, steps: int) -> bool:
@@ -96,9 +96,10 @@ class _Swelling:
         self._earlier, self._earlier_steps = self._sample(), steps
 
     def has_begun(self) -> bool:
-        move = self._sample() - self._earlier
-        is_along = move.dot(self._earlier) > ALONG * move.norm() * self._earlier.norm()
-        return bool(is_along and self._earlier.count_nonzero() >= FEWEST_VALUES)
+        now, earlier = self._sample(), self._earlier
+        is_along = (now - earlier).dot(earlier) > ALONG * (now - earlier).norm() * earlier.norm()
+        has_grown = is_along or now.norm() > SWELLING_SLACK * earlier.norm()
+        return bool(has_grown and earlier.count_nonzero() >= FEWEST_VALUES)
 
     def shows(self, steps: int) -> bool:
         now, earlier = self._sample(), self._earlier
