@@ -12,8 +12,10 @@ from simulator.network import Noise
 from simulator.plans import HOUR_S, Setting
 from skerry.budget import account
 from skerry.budget.meter import Purpose
+from skerry.formats.series import copy_series, piece_key
 from skerry.formats.status import Waiting
 from skerry.merge.keeping.copy import Copy
+from skerry.merge.store import SAVED
 from tests.simulator.given import sealing
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 
@@ -288,6 +290,25 @@ def test_a_third_copy_leaves_the_seal_its_bytes():
         run_to(fleet, "sealing")
         stored_bytes = sum(sent[Purpose.STORE] for sent in fleet.network.sent_bytes[1:]) - sum(before)
         assert stored_bytes < fleet.plan.merge.contribution_bytes / 4
+
+
+def test_a_spent_keeper_still_gives_out_the_few_pieces_that_only_it_has():
+    with sealing(8, cell_size=8) as (fleet, trouble):
+        fleet.aligning_s = lambda site: HOUR_S
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == 8, HOUR_S)
+        last, budget = holders(fleet, 0)[1], fleet.plan.budget
+        spend(fleet, last, budget.last_reserve_bytes + fleet.plan.merge.total_bytes // 6)
+        contributors(fleet)
+        fleet.run_for(60)
+        series = copy_series(0, bytes.fromhex(fleet.events("frozen", 0)[0].fields["digest"]))
+        for machine, piece in product(fleet.machines, range(3)):
+            if machine.site != last:
+                machine.piece_db.write(fleet.now_s, {piece_key(series, piece): None})
+        fleet.machines[0].piece_db.write(fleet.now_s, {piece_key(SAVED, 0): None})
+        trouble.rot_pieces(0, 0, checkpoint=True)
+        for site in set(holders(fleet, 0)) - {last}:
+            trouble.crash(site)()
+        assert fleet.run_until(lambda: len(fleet.events("saved", 0)) == 2, DAY_S)
 
 
 def test_keepers_that_were_catching_up_for_hours_are_asked_again_once_the_cell_decides():

@@ -35,6 +35,7 @@ class Sender:
         self._sent_by = 0.0  # when the answers given so far should have left, and so have been charged
         self._latecomer = context.me, -math.inf  # the last that it served alone, and when
         self._unclaimed_since: float | None = None  # bytes are being held back, and nobody has come for them
+        self._first_asked_at: dict[tuple[int, int, int], float] = {}  # by keeper, contributor and piece, once sealed
 
     def take(self, peer: int, series: str, answer: Mapping[int, bytes], purpose: Purpose) -> bool:
         """Whether to send these pieces, or the rests of them. If so, they count as sent."""
@@ -109,6 +110,8 @@ class Sender:
             averaged = sum(member in context.peers.averaged for member in context.members) + 1
             downloads = LATE_DOWNLOADS * (len(context.members) - averaged + 1) / averaged
             is_shared = context.peers.standing.sealed and any(map(context.peers.is_up, context.peers.sealed))
+            if is_shared and copy and self._has_no_other_source(peer, copy, pieces):
+                return 0
             seal_bytes = 0 if is_shared else context.account.ledger.seal_bytes
             sum_bytes = self._sum_bytes + context.account.ledger.excess_bytes
             return max(min(downloads, LATE_DOWNLOADS) * sum_bytes, seal_bytes) if purpose is Purpose.STORE else 0
@@ -118,6 +121,11 @@ class Sender:
         debts = self._debts(rescues_up_to=copy if claim is Claim.RESCUE else None)
         expects_orphans = purpose is Purpose.SPREAD and (debts.last_copies or debts.rescues)
         return self._by_policy(claim, debts) + (self._sum_bytes if expects_orphans else 0)
+
+    def _has_no_other_source(self, keeper: int, copy: Copy, pieces: list[int]) -> bool:
+        """A keeper that is refused tries all other holders, so it comes back much later only for what they lack."""
+        asked_at = min(self._first_asked_at.setdefault((keeper, copy.record.site, piece), now()) for piece in pieces)
+        return now() > asked_at + self._context.stalled_s
 
     def _by_policy(self, claim: Claim, debts: Debts) -> float:
         contribution_bytes = self._context.plan.merge.contribution_bytes

@@ -121,6 +121,10 @@ class Visit:
 
         asking = {self._tasks.spawn(ask(lot)): self._share(lot) for lot in range(len(self.roster.lots))}
         await self._calls.most(asking, MOST_STEPS)
+        rates = {site: self._context.plan.sites[site].down_bytes_s for site in self._context.members}
+        lots = zip(asking, self.roster.lots, strict=True)
+        if poor := [task for task, lot in lots if rates[lot.owners[0]] < median(rates.values())]:  # so it is not late
+            await asyncio.wait(poor, timeout=self.roster.baton.course.visit_s / 2)
         for task in asking:
             task.cancel()
         return owners
