@@ -18,3 +18,10 @@ from tests.planning.test_align import northwake
 def test_a_number_of_passes_is_expected_only_while_they_are_under_way(report, words):
     seen = SimpleNamespace(align=report, no_gain=False, withheld=None, cut_short=None)
     assert dict(_aligning_rows(plan_for(northwake(turns="whole")), seen, False))["Aligning"].startswith(words)
+
+
+@pytest.mark.parametrize("retreats", [0, 2])
+def test_retreats_are_shown_if_there_were_any(retreats):
+    seen = SimpleNamespace(align=AlignStatus(47, retreats=retreats), no_gain=False, withheld=None, cut_short=None)
+    rows = dict(_aligning_rows(plan_for(northwake(turns="whole")), seen, False))
+    assert rows.get("Retreats", "0:").startswith(f"{retreats}:") and ("Retreats" in rows) == bool(retreats)

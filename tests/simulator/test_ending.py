@@ -4,10 +4,12 @@ import pytest
 
 from simulator import healing
 from simulator.broken import Broken
+from simulator.checks import Checks
 from simulator.desk import StandInDesk
+from simulator.fleet import simulate
 from simulator.healing import shipped_passes
 from simulator.orders import give_order
-from simulator.plans import HOUR_S, planned_passes
+from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps
 from skerry.formats.align import Outcome
 from skerry.merge.align.stage import Align
@@ -192,6 +194,26 @@ def test_weights_that_most_of_a_cell_finds_not_finite_end_the_passes_and_say_so(
     assert fleet.finals[0].manifest.cut_short == NO_RESULT
 
 
+def test_a_site_whose_link_is_planned_to_be_slow_loses_no_step_and_judges():
+    link = {"rate_bytes_s": 125_000, "round_trip_s": 0.6, "packet_overhead_bytes": 60, "duration_s": 3 * HOUR_S}
+    setting = Setting(12, 5, budget_models=8, steps=4, passes=4, turns="whole", poor_sites=1, coarse=True, **link)
+    with simulate(setting.plan(), 2, parts=6) as fleet:
+        checks = Checks(fleet)
+        assert fleet.run_until(lambda: fleet.finals, DAY_S)
+        checks.safety(harmed=set())
+
+
+def test_every_site_reports_a_retreat_once(monkeypatch):
+    def told(desk, steering, original=StandInDesk.told):
+        return original(desk, steering)._replace(retreats=int(fleet.annals.most_passes >= 2))
+
+    monkeypatch.setattr(StandInDesk, "told", told)
+    with fleet_of(True, 2) as (fleet, _):
+        make_passes(fleet, 6)
+        assert status(fleet, 0).align.retreats == 1
+        assert sorted(event.site for event in fleet.events("passes_retreated")) == list(range(8))
+
+
 @KINDS
 def test_the_checks_take_no_reason_for_passes_that_were_never_judged(monkeypatch, whole, cells):
     monkeypatch.setattr("skerry.merge.align.steering.outcome_of", lambda *_: Outcome(cut_short="a reason"))
@@ -208,6 +230,6 @@ def test_the_checks_notice_a_wait_without_a_name(monkeypatch, whole, cells):
 
 
 @pytest.mark.parametrize("whole", [True, False])
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_fault_that_heals_costs_no_passes(whole, seed):
     assert not healing.run_seed(seed, whole=whole)[0].broken

@@ -98,7 +98,7 @@ class SiteDesk:
 
     def told(self, steering: bytes) -> Told:
         known = _steering(steering)
-        return Told(known.adjusts, known.average_loss, known.loss, known.is_falling)
+        return Told(known.adjusts, known.average_loss, known.loss, known.is_falling, known.attempt.number)
 
     async def follow(self, part: int, state: bytes) -> None:
         await asyncio.to_thread(self._of(part).change, PartView.following, state)

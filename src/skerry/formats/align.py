@@ -181,3 +181,4 @@ class AlignStatus(Struct, frozen=True):
     progress: float = 0.0  # from 0 to 1
     left_s: float = 0.0  # at the pace so far
     cut_short: str | None = None
+    retreats: int = 0  # of whole passes: to the average, for a lower rate

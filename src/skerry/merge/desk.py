@@ -17,6 +17,7 @@ class Told(NamedTuple):
     average_loss: float | None = None
     loss: float | None = None
     is_falling: bool = False  # more passes would give a better model
+    retreats: int = 0  # how often the passes have gone back to the average, for a lower rate
 
 
 class Desk(Protocol):

@@ -112,6 +112,11 @@ def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -
         whole = f"about {report.turns:,}" if plan.align.visits else f"up to {plan.align.passes(len(plan.cells)):,}"
         made = f"{report.passes:,}" if plan.align.visits and not report.cells else f"{report.passes:,} of {whole}"
         yield "Aligning", f"{made} passes; {describe_losses(report)}"
+        if report.retreats:
+            yield (
+                "Retreats",
+                f"{report.retreats}: the passes did harm, and began again from the average at a lower rate",
+            )
         if report.cells and is_aligning:
             names = [plan.sites[site].name for cell in report.cells for site in plan.cells[cell]]
             whose = "all sites" if len(names) == len(plan.sites) else list_names(names, MOST_WAITERS)

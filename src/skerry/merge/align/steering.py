@@ -21,7 +21,8 @@ def first_baton(plan: AlignPlan, cells: int) -> Baton:
 
 def after_visits(plan: AlignPlan, cells: int, result: Result) -> Baton:
     model, told, trouble = result
-    course = Course(passes=model.passes if model else 0, **told._asdict())
+    course = Course(adjusts=told.adjusts, average_loss=told.average_loss, loss=told.loss, is_falling=told.is_falling)
+    course = replace(course, passes=model.passes if model else 0)
     turn = rules.next_turn(plan, course, cells) if plan.closing_passes and trouble != ORDERED else None
     return Baton(1, Handover(course, model), turn, trouble=trouble)
 

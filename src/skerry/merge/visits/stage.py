@@ -101,6 +101,7 @@ class Visits:
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = False  # in the visit before the last
         self._moved_at = math.inf  # when its last roll call or visit began
+        self._retreats = 0  # that it has logged
         self._result: Result | None = None
         self._changed = Signal()
 
@@ -141,6 +142,7 @@ class Visits:
             cells=(self.ring.cell_of(baton.number or 1),),
             progress=course.progress,
             left_s=left * course.visit_s,
+            retreats=told.retreats,
         )
 
     def waiting(self) -> list[Waiting]:
@@ -280,6 +282,9 @@ class Visits:
         self._passing = tasks.spawn(self._pass_on(visit, self._closing))
         owned = sum(len(lot.parts) for lot in roster.lots if lot.owners[0] == context.me)
         context.emit("visit", number=baton.number, caller=context.name(roster.caller), owned=owned)
+        if (retreats := self._desk.told(baton.steering).retreats) > self._retreats:
+            self._retreats = retreats
+            context.emit("passes_retreated", retreats=retreats, passes=baton.course.passes)
         self._changed.fire()
 
     async def _pass_on(self, visit: Visit, closing: Closing | None) -> Payloads | None:
