@@ -14,7 +14,12 @@ A site with enough keeps its whole weight, so the count only ever refuses. The s
 Each quantity has sums of its own, so one that a single row has would show that row. Such columns are left out if together they hold at most 5% of the targets. Otherwise the set counts as few as its sparsest column.
 Always leaving them out was not chosen: small sites withhold just `least_rows`, so the seal would stop judging any target with gaps.
 
-**What remains.** A loop that masks by a code of its own is believed. A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.
+**A bug of that fix,** found by an independent test of it: a site with two heads that lacked only the last label was refused, since the batch's last tensor stood for all targets.
+A row now counts if any head gets a gradient, or if the loss cannot be followed. Labels alone decide only where a batch has no other tensor that could be a target.
+A batch that is a dataclass counted as one row, so no site scored the model. Its fields are now read like a dict's.
+
+**What remains.** A loop's loss is not tried. One that masks by a code of its own is believed, and one that also learns from rows labelled -100 needs `least_rows` labelled ones (`test_a_loops_rows_count_if_its_loss_uses_them`).
+ A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.
 
 **Tests.** `tests/trainer/test_rows_that_count.py`.
 

@@ -10,9 +10,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from skerry import read_rows
 from skerry.errors import BadInput, RunFailed, exit_status
+from skerry.fleet.bundle import ParentFile
 from skerry.formats.documents import read_json
 from skerry.net.tls.generations import Generations, with_earlier_retirements
 from skerry.net.tls.identity import Authority, Identity
@@ -21,6 +23,7 @@ from skerry.storage.records import Record
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tasks.failures import blamed
 from skerry.tensors.files import read_state
+from tests.trainer.sites import still_fleet
 
 EIO = OSError(errno.EIO, "Input/output error")
 UNREADABLE = Path("/proc/self/mem")  # whose first page is never mapped
@@ -57,6 +60,15 @@ def test_nobody_is_told_to_move_a_data_file_away_for_a_read_error(tmp_path, monk
     with pytest.raises((OSError, BadInput), match=r"rows\.npy") as caught:
         read_rows(tmp_path / "rows.npy", cache=tmp_path / "cache")
     assert exit_status(caught.value) == 1 and "move it away" not in str(caught.value)
+
+
+def test_a_parent_that_cannot_be_read_is_not_missing(tmp_path):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    bundle.settings = replace(bundle.settings, parent=ParentFile("elsewhere", "00"))
+    (bundle.path / "parent.safetensors").symlink_to(UNREADABLE)
+    with pytest.raises(OSError):
+        print(bundle.init_from)
+    assert bundle.find_parent() is None  # so that a neighbour can send it
 
 
 class Spell:

@@ -1,5 +1,6 @@
 """Rows without a target hide no other, so they do not count towards `least_rows`."""
 
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +11,7 @@ from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import round_checkpoint
 from skerry.data.batches import Rows
-from skerry.data.sifting import Drawn
+from skerry.data.sifting import Drawn, numbered
 from skerry.learning.align.judged_rows import JudgedRows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
@@ -43,6 +44,8 @@ UNLABELLED = {
 ALL_COUNT = {
     "hinge": "def loss(model, batch): return F.multi_margin_loss(30 * model(batch[0]), batch[1])",
     "mined": "def loss(m, b): return F.cross_entropy(m(b[0]), b[1], reduction='none').topk(2).values.mean()",
+    "a part too": "Y[3:] = -100\ndef build_model(): return nn.Sequential(nn.Linear(4, 2))\n"
+    "def loss(m, b): return F.cross_entropy(m(b[0]), b[1]) + m[0](b[0]).square().mean()",
     "entropy too": "Y[3:] = -100\ndef loss(m, b): return F.cross_entropy(o := m(b[0]), b[1]) + o.square().mean()",
 }
 
@@ -92,6 +95,52 @@ def test_a_loop_must_show_enough_rows_with_a_label(gap, known):
             size.offer(batch, begins_epoch=not number)
             size.count()
     assert (size.rows is None) == (known >= 48)
+
+
+TWO_HEADS = """
+class Net(nn.Linear):
+    def forward(self, x): return super().forward(x).chunk(2, 1)
+def build_model(): return Net(4, 4)
+Y[KNOWN:] = -100
+def site_data(site): return X, Y, torch.full_like(Y, -100)
+def loss(model, batch): return sum(F.cross_entropy(*x, reduction="sum") for x in zip(model(batch[0]), batch[1:]))
+"""
+
+
+@pytest.mark.parametrize("known", [3, 400])
+def test_a_row_counts_if_it_has_a_target_for_any_head(tmp_path, known):
+    task = task_with(tmp_path, f"KNOWN = {known}" + TWO_HEADS)
+    assert hiding_rows(400, task.site_data(SITE), task.build_model(), task.loss, 48) == known
+
+
+@pytest.mark.parametrize("form", [dict, lambda batch: tuple(batch.values())])
+def test_a_loop_that_lacks_one_of_two_labels_is_not_refused(form):
+    size, batch = LoopSize(48), {"x": torch.randn(64, 4), "fault": torch.ones(64), "labels": torch.full((64,), -100)}
+    size.offer(form(batch), begins_epoch=True)
+    size.count()
+    assert size.rows is None
+
+
+@pytest.mark.xfail(strict=True, reason="a loop's loss is not tried on its rows")
+@pytest.mark.parametrize(("gap", "is_used"), [(-9999.0, False), (-100, True)])
+def test_a_loops_rows_count_if_its_loss_uses_them(gap, is_used):
+    """One loop masks a code of its own, and the other also learns from rows without a label."""
+    size = LoopSize(48)
+    size.offer((torch.randn(64, 4), torch.where(torch.arange(64) < 3, 1, gap)), begins_epoch=True)
+    size.count()
+    assert (size.rows is None) == is_used
+
+
+@dataclass(frozen=True)
+class Batch:
+    features: torch.Tensor
+    labels: torch.Tensor
+
+
+def test_a_batch_that_is_a_dataclass_has_its_rows():
+    rows = JudgedRows.of(numbered([Batch(torch.randn(64, 4), torch.ones(64))]))
+    rows.leave_out([5])
+    assert rows.counting(48) == len(rows.batches[0].labels) == 63
 
 
 def masked_loss(model, batch):

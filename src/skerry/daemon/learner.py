@@ -99,7 +99,7 @@ class FolderLearner:
     async def inherited(self) -> dict[int, int]:
         listed = dict[str, int]()
         with suppress(OSError, BadInput):
-            path = await patiently_in_thread(self._bundle.find_parent)
+            path = await patiently_in_thread(self._bundle.readable_parent)
             if manifest := await patiently_in_thread(lambda: read_manifest(path)) if path else None:
                 listed = weights_in(manifest)
         names = [site.name for site in self._bundle.plan.sites] + await self._left_out()

@@ -1,8 +1,9 @@
-"""The tensors and other values in a batch, however its lists, tuples and dicts nest."""
+"""The tensors and other values in a batch, however its lists, tuples, dicts and dataclasses nest."""
 
 import copy
 from collections import UserDict
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import fields, is_dataclass
 from typing import Any
 
 
@@ -10,6 +11,8 @@ def leaves(nested: object) -> Iterator[Any]:
     if isinstance(nested, Mapping | list | tuple):
         for part in nested.values() if isinstance(nested, Mapping) else nested:
             yield from leaves(part)
+    elif parts := _fields(nested):
+        yield from leaves(parts)
     else:
         yield nested
 
@@ -20,13 +23,13 @@ def size_bytes(nested: object) -> int:
 
 def with_leaves(nested: Any, others: Iterator[Any]) -> Any:
     """The same nesting, around other leaves."""
-    if isinstance(nested, Mapping | list | tuple):
+    if isinstance(nested, Mapping | list | tuple) or _fields(nested):
         return with_parts(nested, lambda part: with_leaves(part, others))
     return next(others)
 
 
 def with_parts(nested: Any, change: Callable[[Any], Any]) -> Any:
-    """The same list, tuple or dict, with each of its parts changed. Anything else stays as it is."""
+    """The same list, tuple, dict or dataclass, with each of its parts changed. Anything else stays as it is."""
     if isinstance(nested, Mapping):
         rebuilt = copy.copy(nested) if isinstance(nested, dict | UserDict) else {}  # a loop may call its methods
         for key, part in nested.items():
@@ -35,7 +38,17 @@ def with_parts(nested: Any, change: Callable[[Any], Any]) -> Any:
     if isinstance(nested, list | tuple):
         parts = [change(part) for part in nested]
         return type(nested)(*parts) if hasattr(nested, "_fields") else type(nested)(parts)
+    if named := _fields(nested):
+        nested = copy.copy(nested)
+        for name, part in named.items():
+            object.__setattr__(nested, name, change(part))  # it may be frozen
     return nested
+
+
+def _fields(nested: Any) -> dict[str, Any]:
+    """Empty unless it is a dataclass."""
+    names = (each.name for each in fields(nested)) if is_dataclass(type(nested)) else ()
+    return {name: getattr(nested, name) for name in names if hasattr(nested, name)}
 
 
 def rows_in(batch: Any) -> int:

@@ -21,7 +21,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput, RunFailed, raise_if_of_disk
 from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
 from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
@@ -150,7 +150,7 @@ class Bundle:
     @property
     def init_from(self) -> Path | None:
         """This machine's copy of the model that the run starts from. It moves when the run's daemon first starts."""
-        if (parent := self.settings.parent) and not (found := self.find_parent()):
+        if (parent := self.settings.parent) and not (found := self.readable_parent()):
             raise ParentMissing(
                 f"the run starts from {parent.path}, which this machine has no copy of. A site's node gets it from its "
                 f"neighbours, out of their budgets. Or copy that file to {self.path / PARENT_FILE}"
@@ -158,6 +158,12 @@ class Bundle:
         return found if parent else None
 
     def find_parent(self) -> Path | None:
+        with suppress(OSError):
+            return self.readable_parent()
+        return None
+
+    def readable_parent(self) -> Path | None:
+        """Raises `OSError` if it may be in a file that the disk cannot read just now."""
         if (parent := self.settings.parent) is None:
             return None
         places = (
@@ -169,7 +175,15 @@ class Bundle:
             self.average_path,
             Path(parent.path),
         )
-        return next((place for place in places if holds(place, parent.digest)), None)
+        if found := next((place for place in places if holds(place, parent.digest)), None):
+            return found
+        for place in places:
+            try:
+                if _holds(place, parent.digest):
+                    return place
+            except OSError as error:
+                raise_if_of_disk(error, place)
+        return None
 
     @property
     def salvaged_state_dir(self) -> Path | None:
@@ -272,9 +286,13 @@ def file_digest(path: Path) -> str:
 def holds(path: Path, digest: str) -> bool | None:
     """Whether that is the file's digest. None if it cannot be read, as where a site has the operator's home too."""
     try:
-        return path.is_file() and _digest_at(path, path.stat().st_ctime_ns) == digest
+        return _holds(path, digest)
     except OSError:
         return None
+
+
+def _holds(path: Path, digest: str) -> bool:
+    return path.is_file() and _digest_at(path, path.stat().st_ctime_ns) == digest
 
 
 @lru_cache

@@ -40,6 +40,7 @@ from skerry.ops.overview import WRONG_CLOCK_S
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
 _NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
+_MOVED_REMEDY = "If that address is new, they still dial the old one: give every site its new bundle, and restart it"
 
 
 @dataclass(frozen=True)
@@ -134,7 +135,7 @@ class _Probe:
                 failures.append(f"{self._name(peer)} ({reason.decode()})")
         if failures:
             detail = f"this site can only dial out: {list_names(failures)} could not call it at {format_address(own)}"
-            return [Finding("incoming", "failed", f"{detail}. {_NAT_REMEDY}")]
+            return [Finding("incoming", "failed", f"{detail}. {_NAT_REMEDY}. {_MOVED_REMEDY}")]
         if not self._answered and await asyncio.to_thread(_is_behind_nat, own):
             detail = f"{own[0]} is not an address of this machine, so behind NAT it can probably only dial out"
             return [Finding("incoming", "not checked", f"{detail}. {_NAT_REMEDY}")]

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from itertools import islice
 from typing import Any
 
@@ -12,26 +13,33 @@ from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED, Data, for_model, labels_of, row_count
 from skerry.data.devices import ranges_checked, tolerated
-from skerry.data.nested import leaves, rows_in
+from skerry.data.nested import leaves, rows_in, with_leaves
 from skerry.data.usable import counted
 from skerry.tasks.objective import Loss
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 BATCH_ROWS = 16
+BESIDE_TOKENS = {"attention_mask", "token_type_ids", "position_ids"}
 MOST_SPARSE = 0.05  # the share of the targets that a score may leave out with their columns
 
 
 def share_that_counts(batch: Any, model: nn.Module | None = None, own_loss: Loss | None = None) -> float:
-    """Of its rows: those that `own_loss` is seen to use, or else those whose labels are not all -100 or NaN."""
-    if own_loss is not None and model is not None and (used := _used_rows(own_loss, model, batch)) is not None:
-        return min(1.0, used / rows_in(batch))
+    """Of its rows: those that `own_loss` may use, or without one those whose labels are not all -100 or NaN."""
+    if own_loss is not None and model is not None:
+        if (used := _used_rows(own_loss, model, batch)) is not None:
+            return min(1.0, used / rows_in(batch))
+        if not isinstance(batch, Mapping):  # whose "labels" a model that has its own loss masks as usual
+            return 1.0
     return 1.0 if (labels := labels_in(batch)) is None else int(are_known(labels).any(1).sum()) / len(labels)
 
 
 def labels_in(batch: Any) -> Tensor | None:
-    """If it plainly has some for each row."""
-    labels = batch.get("labels") if isinstance(batch, Mapping) else labels_of(batch)
+    """If it plainly has some for each row, and nothing else in it could be a target."""
+    if isinstance(batch, Mapping):
+        labels = batch.get("labels") if len(batch.keys() - BESIDE_TOKENS) == 2 else None
+    else:
+        labels = labels_of(batch) if isinstance(batch, tuple | list) and len(batch) == 2 else None
     if not (isinstance(labels, Tensor) and labels.layout == torch.strided and not labels.is_nested):
         return None
     return labels if labels.numel() and labels.shape[:1] == (rows_in(batch),) else None
@@ -74,16 +82,32 @@ def _used_rows(loss: Loss, model: nn.Module, batch: Any) -> int | None:
 
 def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
     """The loss gets made-up outputs, since a row that the model has just right may have no gradient either."""
-    calls, shapes = list[Tensor](), {each.shape[1:] for each in leaves(batch) if isinstance(each, Tensor)}
+    calls, shapes = list[list[Tensor]](), {each.shape[1:] for each in leaves(batch) if isinstance(each, Tensor)}
+    begun = list[None]()
 
-    def made_up(_: nn.Module, arguments: tuple[Any, ...], outputs: Tensor) -> Tensor:
-        is_picked = arguments and len(outputs) == len(arguments[0]) and arguments[0].shape[1:] in shapes
-        if not (is_picked or len(outputs) == rows_in(batch)):
+    def made_up(_: nn.Module, arguments: tuple[Any, ...], outputs: Any) -> Any:
+        (rows,) = {len(head) for head in leaves(outputs)}
+        is_picked = arguments and rows == len(arguments[0]) and arguments[0].shape[1:] in shapes
+        if not (is_picked or rows == rows_in(batch)):
             raise LookupError("the outputs do not show their rows")
-        calls.append(torch.empty_like(outputs).uniform_(0.25, 0.75).requires_grad_())
-        return calls[-1].clone()
+        calls.append([torch.empty_like(head).uniform_(0.25, 0.75).requires_grad_() for head in leaves(outputs)])
+        return with_leaves(outputs, (head.clone() for head in calls[-1]))
+
+    def within_a_call(*_: object) -> None:
+        if len(begun) == len(calls):
+            raise LookupError("the loss also runs a part of the model, which may see the other rows")
+
+    def are_used(head: Tensor) -> Tensor:
+        return next(slopes).nan_to_num(0).reshape(len(head), head.shape[1:].numel()).ne(0).any(1)
 
     inner = model.model if isinstance(model, Standardized) else model
     with torch.enable_grad(), torch.compiler.set_stance("force_eager"), inner.register_forward_hook(made_up):
-        slopes = torch.autograd.grad(loss(model, batch), calls)
-    return torch.cat([each.nan_to_num(0).reshape(len(each), each.shape[1:].numel()).ne(0).any(1) for each in slopes])
+        with ExitStack() as hooks:
+            hooks.enter_context(inner.register_forward_pre_hook(lambda *_: begun.append(None)))
+            for part in islice(inner.modules(), 1, None):
+                hooks.enter_context(part.register_forward_pre_hook(within_a_call))
+            value = loss(model, batch)
+        if not value.requires_grad:  # as for a batch without any target
+            return torch.zeros(0, dtype=torch.bool)
+        slopes = iter(torch.autograd.grad(value, [*leaves(calls)], materialize_grads=True))
+    return torch.cat([torch.stack([*map(are_used, heads)]).any(0) for heads in calls])

@@ -61,7 +61,7 @@ def withholding_of(bundle: Bundle) -> Withholding:
         if bundle.settings.parent or bundle.plan.parent or salvages:
             runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{ROWS_FILE}")
             earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
-        if (settings := bundle.settings.parent) and (parent := patiently(bundle.find_parent)):
+        if (settings := bundle.settings.parent) and (parent := patiently(bundle.readable_parent)):
             # In a rehearsal the parent lies in some site's bundle of the last run, beside this site's.
             beside = Path(settings.path).parent.parent / bundle.name
             homes = bundle.path / EARLIER_DIR / (bundle.plan.parent or ""), parent.parent, beside

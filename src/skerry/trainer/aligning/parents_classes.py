@@ -87,7 +87,7 @@ def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int], names: list[
 
     Without one, that doubt is left for a model that takes integers, which cannot be moved.
     """
-    manifest = read_manifest(path) if (path := bundle.find_parent()) else None
+    manifest = read_manifest(path) if (path := bundle.readable_parent()) else None
     if manifest and (card := manifest.scorecard) and len(card.unjudged.classes) == card.unjudged.class_count:
         without_rows = {*card.unjudged.classes} - {each.name for each in card.classes}
         firsts = {name.partition("+")[0] for name in without_rows}  # a shared line may have gained classes since
