@@ -277,7 +277,7 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
     parent.contributors = [SimpleNamespace(site=name, weight=len(name)) for name in ("east", "north", "retired")]
     monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: parent)
     with (west := project.bundle("west")).occupy():
-        monkeypatch.setattr(type(west), "find_parent", lambda _: Path("parent"))
+        monkeypatch.setattr(type(west), "readable_parent", lambda _: Path("parent"))
         weights = asyncio.run(FolderLearner(west, None, unheard).inherited())
     names = [*(site.name for site in west.plan.sites), "east", "retired"]
     assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5, "retired": 7}

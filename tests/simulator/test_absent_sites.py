@@ -217,7 +217,7 @@ def test_the_next_run_guards_the_class_that_a_retired_site_has_put_into_its_pare
 
     async def inherited(self):
         sites = [SimpleNamespace(name=f"site-{site}") for site in range(5)]
-        bundle = SimpleNamespace(plan=SimpleNamespace(sites=sites), find_parent=lambda: "parent")
+        bundle = SimpleNamespace(plan=SimpleNamespace(sites=sites), readable_parent=lambda: "parent")
         return await FolderLearner.inherited(SimpleNamespace(_bundle=bundle, _left_out=lambda: asyncio.sleep(0, [])))
 
     give_a_class_to(monkeypatch, None)

@@ -114,7 +114,7 @@ def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
     (task := tmp_path / "task.py").write_text(CODED)
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     manifest = SimpleNamespace(scorecard=unjudged and SimpleNamespace(unjudged=unjudged, classes=()))
-    monkeypatch.setattr(Bundle, "find_parent", lambda _: "parent")
+    monkeypatch.setattr(Bundle, "readable_parent", lambda _: "parent")
     monkeypatch.setattr("skerry.trainer.aligning.parents_classes.read_manifest", lambda _: manifest)
     torch.manual_seed(0)
     parent, (features, labels) = build_model(bundle, site_task(bundle)).eval(), rows(2)

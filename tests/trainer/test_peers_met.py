@@ -74,7 +74,7 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     contributors = tuple(Contributor(name, weight, 1, "", ()) for name, weight in listed)
     excluded = Excluded(plan.sites[1].name, UNREACHABLE), Excluded(plan.sites[3].name, "it has too few rows")
     manifest = replace(average_manifest(plan, [], "", {}), contributors=contributors, excluded=excluded)
-    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
+    monkeypatch.setattr(type(bundle), "readable_parent", lambda _: path)
 
     def weights(**sealed):
         write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
