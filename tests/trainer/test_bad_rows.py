@@ -76,9 +76,9 @@ def result(steps):
     return end.value.value
 
 
-def sums_of(task, data, site=0, metric=None, final=GOOD, is_loop=False):
+def sums_of(task, data, site=0, metric=None, final=GOOD, is_loop=False, average=WEAK):
     gradients = gradients_of(task, data, model := linear(WEAK.weight.tolist()), site)
-    states, training = {"average": state_of(WEAK), "final": state_of(final)}, TrainingPlan(1, 32, 1.0, metric=metric)
+    states, training = {"average": state_of(average), "final": state_of(final)}, TrainingPlan(1, 32, 1.0, metric=metric)
     judging = Judging(SiteInfo(site, 4, "a", "", 0), len(data), training, model, states)
     if not is_loop:
         return judging.by_task(gradients)
@@ -162,6 +162,13 @@ def test_rows_that_only_the_correction_cannot_score_count_against_it_and_are_no_
     sums = pool(sums_of(task, rows(1000, every * (site < spiked)), site, is_loop=is_loop) for site in range(4))
     assert judged(sums)[:2] == (ships, None if ships else BREAKS)
     assert report(sums).unchecked[0].startswith("a left out" if spiked == 1 else "a, b, c, d left out")
+
+
+@pytest.mark.parametrize("is_loop", [False, True])
+def test_a_correction_that_mends_an_average_without_a_finite_loss_ships(is_loop):
+    broken = linear(torch.zeros(3, 3).tolist(), [math.nan, 0, 0])
+    sums = sums_of(task_with(raising), rows(1000), is_loop=is_loop, average=broken)
+    assert judged(sums).ships and not sums.gaps
 
 
 def test_a_site_says_that_it_could_not_read_its_held_out_rows(tmp_path):

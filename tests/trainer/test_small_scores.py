@@ -51,6 +51,19 @@ def test_the_rows_of_an_excluded_site_are_in_no_pooled_score(tmp_path, monkeypat
     assert "accuracy" in sent and ("accuracy" in pooled_scores([sent])) == (not excluded)
 
 
+def test_a_held_out_row_that_raises_does_not_cost_a_site_its_score(tmp_path, monkeypatch):
+    more = """
+X[7, 0] = 999
+def site_heldout(site): return X[:40], Y[:40]
+class Strict(nn.Linear):
+    def forward(self, x):
+        assert x.max() < 999
+        return super().forward(x)
+def build_model(): return Strict(4, 2)
+"""
+    assert sent_score(tmp_path, monkeypatch, task_with(tmp_path, more))["rows"] == 39
+
+
 def test_a_site_that_is_too_small_to_train_sends_no_score(tmp_path, monkeypatch):
     task = task_with(tmp_path, "def site_heldout(site): return X, Y")
     assert "accuracy" not in sent_score(tmp_path, monkeypatch, task, [Excluded(SITE.name, TRAINING.too_few_rows)])

@@ -12,8 +12,9 @@ from torch.utils.data import IterableDataset, Subset
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.traits import Traits
-from skerry.data.batches import Data, Rows, Table, row_count
+from skerry.data.batches import Data, Rows, Table, for_model, row_count
 from skerry.data.devices import tolerated
+from skerry.data.sifting import Drawn, unusable
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
@@ -29,7 +30,7 @@ from skerry.tasks.conversion import convert
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import build_seeded, load_state
-from skerry.tasks.scoring import Scores, checked_headline, score
+from skerry.tasks.scoring import BATCH_ROWS, Scores, checked_headline, evaluating, score
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
@@ -131,6 +132,26 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
     Record(folder.score, bundle.stamp).write(scores or {})
 
 
+def _score_usable(task: Task, model: nn.Module, data: Data, least_rows: int) -> Scores:
+    """Without the rows that raise, if they have indexes."""
+    try:
+        return score(task, model, data, least_rows)
+    except BadInput:
+        if isinstance(data, IterableDataset):
+            raise
+        with tolerated(), evaluating(model):
+            objective, every = task.objective(model, data), torch.arange(row_count(data))
+
+            def attempt(batch: object) -> None:
+                objective.loss(model, for_model(batch, model))
+
+            if faults := unusable((Drawn.of(data, some) for some in torch.split(every, BATCH_ROWS)), attempt):
+                return score(
+                    task, model, Subset(data, [row for row in every.tolist() if row not in faults]), least_rows
+                )
+        raise
+
+
 def _why_uncounted(bundle: Bundle, manifest: Manifest | None) -> str | None:
     if manifest and bundle.name in {each.site for each in manifest.excluded}:
         return "the site was excluded"
@@ -158,7 +179,7 @@ def _shareable(
 ) -> Scores | None:
     """The score of a few rows tells their labels. The fleet's `heldout()` is no secret of one site's."""
     least_rows = least_rows if task.has_site_heldout else 0
-    checked_headline(scores := score(task, model, data, least_rows), metric, task.name)
+    checked_headline(scores := _score_usable(task, model, data, least_rows), metric, task.name)
     return None if scores["rows"] < least_rows else scores
 
 

@@ -302,7 +302,7 @@ class Judging:
         sums = none
         named: dict[Lack, JudgedRows] = {"withheld": withheld, "heldout": heldout}
         for lack, rows in named.items():
-            if len({math.isfinite(each.loss) for name, each in rows.tried.items() if name in RIVALS}) > 1:
+            if [math.isfinite(rows.tried[name].loss) for name in RIVALS if name in rows.tried] == [True, False]:
                 self.lacks[lack] = NOT_FINITE  # both could score them a moment ago
                 rows.tried.clear()
         if gradients.doubt in MISLEADING:  # they would favour whichever model knows them by heart
