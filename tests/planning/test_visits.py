@@ -39,6 +39,15 @@ def test_a_larger_model_takes_more_rows_in_a_pass():
     assert large.rows > 20 * small.rows
 
 
+def test_wide_matrices_are_cut_into_the_largest_blocks_that_cost_no_passes():
+    def side(shapes, hours=72):
+        asked = request(600, shapes, rate_bytes_s=250_000, duration_s=hours * HOUR_S, round_trip_s=1.2, turns="whole")
+        return plan_for(asked).align.visits.settings.side
+
+    assert side([(5000, 10_000)]) == side([(768, 1536)] * 8) == 1024
+    assert side([(768, 1536)] * 8, hours=16) == side([(512, 512)] * 40) == side([(1000, 1000)]) == 512
+
+
 def test_a_small_model_in_a_hurry_gets_more_owners():
     hurried, unhurried = (plan_for(request(600, turns="whole", duration_s=hours * HOUR_S)) for hours in (6, 100))
     assert hurried.align.visits.settings.side < unhurried.align.visits.settings.side == 512

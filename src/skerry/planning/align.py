@@ -20,7 +20,7 @@ from skerry.merge.visits.course import MOST_SHARE
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
-from skerry.planning.visits import SIDES, VisitCosts
+from skerry.planning.visits import FEWEST_OWNERS, LARGER_SIDES, SIDES, VisitCosts
 from skerry.tensors.correction import correction_bytes
 
 LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
@@ -177,6 +177,8 @@ def _schedule_visits(
     visit, *others = map(align.visit, SIDES)
     for smaller in others:
         visit = smaller if laps_of(smaller) > SMALLER_BLOCKS_WORTH * laps_of(visit) else visit
+    larger = (each for each in map(align.visit, LARGER_SIDES) if each.owners >= FEWEST_OWNERS)
+    visit = next((each for each in larger if each.blocks < visit.blocks and laps_of(each) >= laps_of(visit)), visit)
     if (laps := laps_of(visit)) < min(LEAST_VISITS, request.most_passes or LEAST_VISITS) or costs.cells < 2:
         return None
     expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s

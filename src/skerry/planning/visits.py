@@ -29,6 +29,7 @@ ROUND_TRIPS = 12
 CODING_S_A_VALUE = 1e-7
 USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
 SIDES = 512, 256, 128  # of a block. Smaller ones learn a little less, but a small model then has more owners
+LARGER_SIDES, FEWEST_OWNERS = (1024, 768), 4  # factors hold less of a small cut from a wide matrix (journal/size.md)
 
 
 @dataclass(frozen=True)
@@ -46,12 +47,18 @@ class VisitCosts:
         return sum(tensor.size for tensor in self._tensors)
 
     @cached_property
+    def _matrices(self) -> list[tuple[int, int]]:
+        return [sides for tensor in self._tensors if min(sides := _as_matrix(tensor)) > 1]
+
+    @cached_property
+    def blocks(self) -> int:
+        return 1 + sum(math.ceil(rows / self.side) * math.ceil(columns / self.side) for rows, columns in self._matrices)
+
+    @cached_property
     def payload_bytes(self) -> Payloads:
-        matrices = [sides for tensor in self._tensors if min(sides := _as_matrix(tensor)) > 1]
-        blocks = 1 + sum(math.ceil(rows / self.side) * math.ceil(columns / self.side) for rows, columns in matrices)
-        values = sum(map(math.prod, matrices))
+        values = sum(map(math.prod, self._matrices))
         bits = (values * m + (self._values - values) * v for m, v in zip(MATRIX_BITS, VECTOR_BITS, strict=True))
-        return Payloads(*(each / 8 + BLOCK_BYTES * blocks for each in bits))
+        return Payloads(*(each / 8 + BLOCK_BYTES * self.blocks for each in bits))
 
     @property
     def owners(self) -> int:
