@@ -514,10 +514,25 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 ## Bugs and decisions of 0.9.0
 
 - [The steering took a change in who reports for too high a rate](bug-93-steering-by-who-reports.md)
+- [Bug 94: a timer, a count of tries or one site ends aligning with no result](bug-94-aligning-ends-without-a-result.md)
+- [Bug 95: the result's keepers, its writer's weights, and silent cells](bug-95-the-last-visit.md)
 - [One bad row cost a whole score, pass or stage](bug-96-bad-rows.md)
+- [The seal judged by other evidence than it said](bug-97-other-evidence.md)
+- [The seal threw a gain away for absent sites](bug-98-seal-gives-up.md)
 - [The passes lifted a spectral norm's bound, and rewrote a frozen BatchNorm](bug-99-buffers-in-passes.md)
+- [A passing or small fault of the disk was final](bug-105-read-errors.md)
+- [`plan` accepted what could not work](bug-106-plans-for-each-site.md)
+- [`fetch --wait` ended without the final model](bug-107-fetch-wait.md)
+- [Rows leaked past `least_rows`](bug-108-rows-that-count.md)
+- [A retired key locked out its successor or restarted for ever, and an alert fired late](bug-110-retired-keys-and-alerts.md)
 - [Bug 111: a fault that the parent knew was forgotten](bug-111-fault-forgotten.md)
 - [Bug 112: a new sensor or target spoiled the parent](bug-112-parent-misplaced.md)
+- [`verify` passed a worse model, and failed good ones](bug-114-115-false-verdicts.md)
 - [A loop's model was judged with its noise on](bug-120-loop-judged-with-dropout.md)
 - [Bug 124: a slow fleet half learned a new class](bug-124-few-passes.md)
+- [Bug 125: two seeds of the simulator](bug-125-two-seeds.md)
+- [A full disk lost a site's training, and froze its status](bug-full-disk-at-the-cutoff.md)
+- [An idle site took kilowatts for flags, and alone decided the seal](bug-idle-site-decides-the-seal.md)
+- [A row's last part was taken for its label](bug-label-not-last.md)
+- [Wrong clocks won by being installed first](bug-wrong-clocks-installed-first.md)
 - [A model file records facts for the next run](facts-in-the-parent.md)
