@@ -156,3 +156,16 @@ async def test_a_retired_keys_pause_does_not_shut_out_the_key_that_replaced_it(t
             await old.ask(0)
         await until(lambda: site.transport._connector._pauses.in_force(0))
         assert await visit(fleet, OBSERVER, only_looks=only_looks)
+
+
+@pytest.mark.xfail(strict=True, raises=Unreachable, reason="a site dials only the address in its own bundle")
+@on_loop
+async def test_a_site_can_call_back_a_peer_that_has_moved(tmp_path):
+    async with fleet_of(tmp_path) as fleet:
+        addresses = [fleet.addresses[0], fleet.reserve()]
+        site, moved = await fleet.start(0), await fleet.start(1, addresses=addresses)
+        await moved.ask(0)
+        await moved.transport.close()
+        await until(lambda: not site.connections)
+        await fleet.start(1, addresses=addresses)
+        assert await site.ask(1) == b"ping"

@@ -46,6 +46,9 @@ ALL_COUNT = {
     "mined": "def loss(m, b): return F.cross_entropy(m(b[0]), b[1], reduction='none').topk(2).values.mean()",
     "a part too": "Y[3:] = -100\ndef build_model(): return nn.Sequential(nn.Linear(4, 2))\n"
     "def loss(m, b): return F.cross_entropy(m(b[0]), b[1]) + m[0](b[0]).square().mean()",
+    "clamped": "def loss(m, b): return (m(b[0])[:, 0].clamp(min=1).log() - b[1]).square().mean()",
+    "clamped far away": "def loss(m, b): return (m(b[0])[:, 0].clamp(9e5, 1e6) - b[1]).abs().mean()",
+    "censored": "Y[3:] = -50\ndef loss(m, b): return (b[1] + 1 - m(b[0])[:, 0]).relu().mean()",
     "entropy too": "Y[3:] = -100\ndef loss(m, b): return F.cross_entropy(o := m(b[0]), b[1]) + o.square().mean()",
 }
 

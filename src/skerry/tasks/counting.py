@@ -1,8 +1,9 @@
 """Which rows count towards `least_rows`. A row without a target adds nothing to a sum, and so hides no other."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED, Data, for_model, labels_of, row_count
-from skerry.data.devices import ranges_checked, tolerated
+from skerry.data.devices import device_of, ranges_checked, tolerated
 from skerry.data.nested import leaves, rows_in, with_leaves
 from skerry.data.usable import counted
 from skerry.tasks.objective import Loss
@@ -53,7 +54,8 @@ def hiding_rows(rows: int, data: Data, model: nn.Module, own_loss: Loss | None, 
             found, read = found + round(count * share_that_counts(batch, model, own_loss)), read + count
             if found >= least_rows:
                 return rows
-    return max(1, min(rows, found)) if found < read else rows
+    is_seen = found or own_loss is None  # a loss that seems to use no row at all has not been understood
+    return max(1, min(rows, found)) if is_seen and found < read else rows
 
 
 def are_known(targets: Tensor) -> Tensor:
@@ -74,13 +76,26 @@ def sparse_columns(counts: Sequence[float], least_rows: int) -> tuple[NDArray[np
 def _used_rows(loss: Loss, model: nn.Module, batch: Any) -> int | None:
     """None if that cannot be seen, or if it depends on the outputs or on chance, as where hard rows are mined."""
     with tolerated(), modes_kept(model), buffers_kept(model), random_state_kept(), ranges_checked(model):
-        used = _rows_with_gradient(loss, model.eval(), batch := for_model(batch, model))
-        if used.sum() >= rows_in(batch) or used.equal(_rows_with_gradient(loss, model, batch)):
+        tried = partial(_rows_with_gradient, loss, model.eval(), for_model(batch, model))
+        if (used := tried(_like_chances)).sum() >= rows_in(batch):
+            return int(used.sum())
+        others = [tried(Tensor.detach)]
+        with tolerated():  # a loss may refuse such outputs, and on a GPU that would break the device
+            others += [tried(_of_any_size)] if device_of(model).type == "cpu" else []
+        if used.equal(tried(_like_chances)) and not any((each & ~used).any() for each in others):
             return int(used.sum())
     return None
 
 
-def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
+def _like_chances(outputs: Tensor) -> Tensor:
+    return torch.empty_like(outputs).uniform_(0.25, 0.75)
+
+
+def _of_any_size(outputs: Tensor) -> Tensor:
+    return torch.empty_like(outputs).uniform_(-9, 9).sinh()
+
+
+def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Callable[[Tensor], Tensor]) -> Tensor:
     """The loss gets made-up outputs, since a row that the model has just right may have no gradient either."""
     calls, shapes = list[list[Tensor]](), {each.shape[1:] for each in leaves(batch) if isinstance(each, Tensor)}
     begun = list[None]()
@@ -90,7 +105,7 @@ def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
         is_picked = arguments and rows == len(arguments[0]) and arguments[0].shape[1:] in shapes
         if not (is_picked or rows == rows_in(batch)):
             raise LookupError("the outputs do not show their rows")
-        calls.append([torch.empty_like(head).uniform_(0.25, 0.75).requires_grad_() for head in leaves(outputs)])
+        calls.append([make_up(head).requires_grad_() for head in leaves(outputs)])
         return with_leaves(outputs, (head.clone() for head in calls[-1]))
 
     def within_a_call(*_: object) -> None:

@@ -74,7 +74,7 @@ class JudgedRows:
         drawn = drawn if self.data is None else min(drawn, row_count(self.data))
         if not known:
             by_labels = sum(rows_in(batch) * share_that_counts(batch) for batch in self.batches)
-            share = by_labels / max(1, len(self)) if self.share_in_loss is None else self.share_in_loss
+            share = self.share_in_loss or by_labels / max(1, len(self))
             return round(share * min(len(self), drawn))
         lines, first = torch.cat([each.any(1) for each in known]), self.tried["average"].guesses[0]
         rows = round(int(lines.sum()) * min(1, drawn / len(lines)))
