@@ -465,3 +465,22 @@ def test_a_fleet_that_is_told_to_finish_before_any_site_has_a_profile_contribute
     for site, progress in zip(sites, [rounds / ROUNDS] * 3 + [0.5], strict=True):  # the last was frozen meanwhile
         site.mixer.scales.stop(progress)
     assert [site.mixer.may_contribute for site in sites] == [True] * 3 + [False]
+
+
+@pytest.mark.parametrize(("decimals", "share"), [(1, 0.005), (2, 0.03)])
+def test_spikes_among_rounded_readings_exclude_no_site(decimals, share):
+    def source(share=0.0):
+        x, y = readings(5, 0.5)
+        return torch.where(torch.rand(64, 2) < share, 100 + 900 * torch.rand(64, 2), x).round(decimals=decimals), y
+
+    sites = trained(source, source, source, lambda: source(share), rounds=range(10))
+    assert all(site.mixer.may_contribute for site in sites)
+
+
+@pytest.mark.parametrize("mean", [300, 2200])
+def test_a_smaller_unit_is_found_in_other_weather_too(mean):
+    def power(mean, scale=1):
+        return lambda: (readings()[0], scale * readings(mean, 800)[0][:, :1])
+
+    play(sites := fleet(*[power(800)] * 3, power(mean, 0.001)), range(10))
+    assert [bool(site.mixer.scales.refusal) for site in sites] == [False] * 3 + [True]

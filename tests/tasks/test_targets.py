@@ -13,7 +13,7 @@ from skerry.data.batches import in_order, skipped_rows
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, shareable
 from skerry.fleet.config import load_fleet
-from skerry.tasks.data_check import far_targets
+from skerry.tasks.data_check import far_heldout, far_targets
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import describe_run
 from skerry.tasks.targets import FarTargets, Targets
@@ -202,3 +202,20 @@ def test_a_range_that_makes_no_sense_is_refused_with_the_forms_that_do(tmp_path,
 def test_a_turbine_that_is_rarely_in_a_wake_gets_no_site_refused():
     task = load_task("skerry.workloads.wakes")
     assert not any(far_targets(task, task.site_data(SiteInfo(site, 600, "", "", 0))).far_rows for site in range(8))
+
+
+def test_whole_numbers_are_checked_if_the_loss_takes_them_for_amounts():
+    x, y = rows(65535)
+    amounts = task_of(
+        (x, y.long()), loss=lambda model, batch: F.mse_loss(model(batch[0]), batch[1].float().view(-1, 1))
+    )
+    labels = task_of(
+        (x, 65535 * (y[:, 0] == 65535).long()),
+        loss=lambda model, batch: F.cross_entropy(model(batch[0]), batch[1].long(), ignore_index=65535),
+    )
+    assert [far_targets(task, task.site_data(SITE)).far_rows for task in (amounts, labels)] == [40, 0]
+
+
+def test_far_targets_in_a_sites_held_out_rows_are_found():
+    task = task_of(rows(800), site_heldout=lambda site: rows(every=1, count=100))
+    assert far_heldout(task, SITE, task.site_data(SITE)).far_rows == 97

@@ -5,14 +5,14 @@ from collections import deque
 from skerry.daemon.folder import StateFolder
 from skerry.data import agreement
 from skerry.data.batches import Data, in_order, row_count, skipped_rows
-from skerry.data.skipping import Guarded
+from skerry.data.skipping import Guarded, GuardedStream
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.gradient_check import check_gradient
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.counting import hiding_rows
-from skerry.tasks.data_check import code_problem, far_targets
+from skerry.tasks.data_check import code_problem, far_heldout, far_targets
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
@@ -55,6 +55,8 @@ def check_data(bundle: Bundle) -> str:
     with task.blamed(f"reading {place}"):
         if (far := far_targets(task, data)).far_rows:
             raise far.refusal(bundle.name)
+        if far.rows and not isinstance(data, GuardedStream) and (held := far_heldout(task, site, data)):
+            raise held.refusal(bundle.name)
     (left_out := LeftOut()).rows = skipped_rows(data).outside
     if heldout is not None:
         if task.loss is None:

@@ -4,6 +4,7 @@ The messages quote a value, so they must stay on this machine.
 """
 
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from itertools import islice, takewhile
 from typing import Any
@@ -16,7 +17,7 @@ from skerry.data.skipping import GuardedStream
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.tasks.conversion import scalers_of
-from skerry.tasks.loading import Task, fleets_site
+from skerry.tasks.loading import SiteInfo, Task, fleets_site
 from skerry.tasks.scaling.meter import Range, are_codes
 from skerry.tasks.scaling.readings import Readings, tensors_by_place
 from skerry.tasks.targets import FarTargets
@@ -41,6 +42,8 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
             if not isinstance(data := task.site_data(site), GuardedStream):  # which reading may use up
                 far = far_targets(task, data, until_s)
                 codes += [code_problem(task, model, data, site.name)] if index in tried else []
+                if far.rows and not far.far_rows and (heldout := far_heldout(task, site, data, until_s)):
+                    far = heldout
         if far is not None and not far.rows and not all(codes):
             return  # neither refusal can follow, and other sites' rows may be slow to read
         if far is None or not far.rows:
@@ -51,9 +54,16 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
         raise BadInput(codes[0])
 
 
-def far_targets(task: Task, data: Data, until_s: float | None = None) -> FarTargets:
+def far_heldout(task: Task, site: SiteInfo, training: Data, until_s: float | None = None) -> FarTargets | None:
+    """Only if the site's held-out rows have far targets, which would spoil the fleet's scores."""
+    if (heldout := task.site_heldout(site)) is None or isinstance(heldout, GuardedStream):
+        return None
+    return far if (far := far_targets(task, heldout, until_s, _sample(training))).far_rows else None
+
+
+def far_targets(task: Task, data: Data, until_s: float | None = None, usual: Sequence[Any] = ()) -> FarTargets:
     """Of all rows, or of as many as there is time for."""
-    far = FarTargets(task.targets, sample := _sample(data), MOST_FAULTS)
+    far = FarTargets(task.targets, [*usual, *(sample := _sample(data))], MOST_FAULTS)
     until_s = time.monotonic() + DOCTOR_S if until_s is None else until_s
     for number, batch in enumerate(in_order(data, SCANNED_ROWS)):
         far.see(batch)

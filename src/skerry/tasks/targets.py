@@ -21,7 +21,7 @@ from skerry.formats.target_range import LINE_TO_ADD, TargetRange
 from skerry.tasks.objective import Loss, Objective, split
 from skerry.tasks.roles import place_of_targets, roles, slopes
 from skerry.tasks.scaling.meter import MOST_COLUMNS, TRIMMED, Flags, Meter, Range, Sample, Values, are_codes
-from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place
+from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place, with_tensors
 from skerry.tasks.undo import random_state_kept
 
 T = TypeVar("T")
@@ -29,6 +29,7 @@ T = TypeVar("T")
 LEAST_FAR_ROWS, LEAST_FAR_SHARE = 3, 0.001  # fewer do not stop a site that is training: clipping absorbs them
 WHOLE_BATCH = 16  # values, from which a batch has a range of its own
 MANY_TARGETS = 8
+SMALL_LABEL = 255  # up to here, whole numbers are taken for classes without a trial of the loss
 MASKED_BATCHES = 8  # a loss that has masked the far targets of so many is taken to mask all
 
 
@@ -38,6 +39,7 @@ class Targets:
     def __init__(self, build_model: Callable[[], nn.Module], loss: Loss | None, real: TargetRange = None) -> None:
         self._build_model, self.real = build_model, real
         self._loss, self._places = loss or Objective(None).loss, dict[int, int | None]()
+        self._are_amounts = None if loss else False  # the default loss goes by the targets' type
 
     @property
     def has_limits(self) -> bool:
@@ -50,6 +52,16 @@ class Targets:
         if count not in self._places:
             self._places[count] = self._tried(place_of_targets, batch)
         return self._places[count]
+
+    def as_floats(self, batch: Any) -> Any:
+        """The batch, with floats for targets that are whole numbers, if the loss takes those for amounts."""
+        tensors = tensors_by_place(batch)
+        if self._are_amounts is False or len(tensors) != 2 or list(floats_by_place(batch)) != [-2]:
+            return batch
+        floated = with_tensors(batch, {-1: (amounts := tensors[-1].float())})
+        if self._are_amounts is None and (amounts.abs() > SMALL_LABEL).any():
+            self._are_amounts = (found := self.slopes(floated, -1)) is not None and bool(found.any())
+        return floated if self._are_amounts else batch
 
     def outside(self, batch: Any) -> Tensor:
         """Whether each row has a target outside the limits. NaN and infinity are gaps, which a loss may mask."""
@@ -125,7 +137,7 @@ class FarTargets:
         self._sample: Sample | None = None
         self._range: Range | None = None
         self._ranged_rows = 0
-        for values in map(self._values, usual):
+        for values in map(self._values, map(self._as_floats, usual)):
             if values is not None:
                 self._take(values)
 
@@ -139,7 +151,7 @@ class FarTargets:
         return QuotingError(f"{found}, such as {self.example:.7g}, that is {rest}", f"{found} that is {rest}")
 
     def see(self, batch: Any) -> None:
-        if (values := self._values(batch)) is None:
+        if (values := self._values(batch := self._as_floats(batch))) is None:
             return
         far, self.rows = self._take(values), self.rows + len(values)
         if far.any() and len(rows := values.reshape(-1, far.shape[1]).numpy()) >= WHOLE_BATCH:
@@ -161,6 +173,9 @@ class FarTargets:
             rows, column = meter.sample.rows, int(far.argmax())
             self.rows, self.far_rows = len(rows), round(far[column] * len(rows))
             self.example = float(rows[Range.of(rows).far(rows)][0])
+
+    def _as_floats(self, batch: Any) -> Any:
+        return self.targets.as_floats(batch) if self.targets.real is None else batch
 
     def _values(self, batch: Any) -> Tensor | None:
         if self.targets.real is not None or self._masked_batches >= MASKED_BATCHES:

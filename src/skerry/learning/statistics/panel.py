@@ -28,6 +28,7 @@ LEAST_JUDGES = 3  # of two sites that differ, neither can be blamed
 FAR_SPREADS = 12.0
 AS_WIDE = 6.0  # times the others' spread with their far values, as for a state that is 36 times as frequent
 SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
+OTHER_WEATHER = 4.0  # the factor by which that moves a column's mean, counted in its spreads
 MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
 REFUSED_READINGS = "its readings are"  # how each reason to distrust a site's rows begins
 STANDARD = np.array([[0.0], [1.0]])
@@ -175,7 +176,8 @@ class Panel:
 
 def _is_alike(mean: Floats, spread: Floats, other_mean: Floats, other_spread: Floats) -> Flags:
     """Whether each mean is about as many of its spreads as the other, which a change of unit leaves as it is."""
-    return np.abs(mean * other_spread - other_mean * spread) < np.abs(other_mean * spread) / 2
+    own, others = mean * other_spread * np.sign(other_mean), np.abs(other_mean) * spread
+    return (own < OTHER_WEATHER * others) & (others < OTHER_WEATHER * own)
 
 
 def far_reason(column: str, how: str) -> str:

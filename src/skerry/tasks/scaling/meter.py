@@ -3,7 +3,8 @@
 A far value that recurs widens its column's spread a little, since a network cannot learn beside inputs of thousands.
 A value is *far* if it lies many times the width of its column's range outside that range. The range holds nine tenths
 of the distinct values in a sample. So a code counts once however often it occurs, and so do the zeros of a column that
-is mostly zero. Being far only bears on the scales: every row trains as it is. See journal/rows-as-they-are.md.
+is mostly zero. Rounded readings count by their rows, or a few spikes would be many of their values.
+Being far only bears on the scales: every row trains as it is. See journal/rows-as-they-are.md.
 """
 
 import math
@@ -46,10 +47,11 @@ class Range:
     def of(sample: Values, share: float = TRIMMED) -> "Range":
         """Whatever `share` is trimmed at each end, a normal distribution gets the same width."""
         ordered = np.sort(np.where(np.isfinite(sample), sample, np.nan), 0).astype(np.float64)
-        ranks = np.cumsum(np.diff(ordered, axis=0, prepend=-np.inf) > 0, 0)  # among the distinct values, from 1
-        distinct, each = ranks[-1], np.arange(sample.shape[1])
-        trimmed = np.where(distinct > 2, np.ceil(np.where(distinct < MANY_VALUES, TRIMMED, share) * distinct), 0)
-        low, high = (ordered[(ranks >= rank).argmax(0), each] for rank in (trimmed + 1, distinct - trimmed))
+        is_new = np.diff(ordered, axis=0, prepend=-np.inf) > 0
+        distinct, (low, high) = is_new.sum(0), _trimmed(ordered, is_new, share)
+        by_rows = _trimmed(ordered, _counted(ordered, is_new), share)
+        low, high = np.maximum(low, by_rows[0]), np.minimum(high, by_rows[1])
+        low, high = np.where(low < high, [low, high], by_rows)
         least = (distinct < FEW_VALUES) * np.maximum(1, np.abs(low) * (low == high))
         rests = np.count_nonzero(sample == 0, axis=0) >= max(LEAST_ZEROS, USUAL_ZEROS * len(sample))
         low, high = np.where(rests, np.minimum(low, 0), low), np.where(rests, np.maximum(high, 0), high)
@@ -62,6 +64,22 @@ class Range:
             return np.asarray(is_out)
         margin = np.where(are_codes(rows), 1, FAR_WIDTHS) * self.width
         return np.asarray(((rows < self.low - margin) | (rows > self.high + margin)) & np.isfinite(rows))
+
+
+def _trimmed(ordered: Floats, counts: Flags, share: float) -> Floats:
+    """The least and the greatest of the values that count, without a share of them at each end."""
+    total, each = (ranks := np.cumsum(counts, 0))[-1], np.arange(ordered.shape[1])
+    trimmed = np.where(total > 2, np.ceil(np.where(total < MANY_VALUES, TRIMMED, share) * total), 0)
+    return np.stack([ordered[(ranks >= rank).argmax(0), each] for rank in (trimmed + 1, total - trimmed)])
+
+
+def _counted(ordered: Floats, is_new: Flags) -> Flags:
+    """Where many values recur, a sensor rounds. Its levels then count by their rows, and a code as one of them."""
+    places, is_there = np.arange(len(ordered))[:, None], np.isfinite(ordered)
+    repeats = places - np.maximum.accumulate(places * is_new, 0)
+    is_last = is_there & (np.diff(ordered, axis=0, append=np.inf) != 0)
+    most = np.sort(repeats * is_last, 0)[-FEW_VALUES] if len(ordered) >= FEW_VALUES else 0
+    return np.asarray(is_there & (repeats <= most))
 
 
 def are_codes(rows: Values) -> Flags:
