@@ -8,7 +8,7 @@
 | Five askers took four copies' bytes from one holder, and none got the file | All were served side by side, also from aligning's bytes | A holder serves a second asker only if it can still pay for the first. Before the end it spends only gossip's bytes |
 | A new site crashed on the operator's closed home folder | `is_file` raised | That place holds no copy |
 
-The last fix at first swallowed every error. An independent test of it showed a passing read error end a node for good, as a missing parent. An error of the site's own disk is now raised to the trainer, which is tried again.
+The last fix at first swallowed every error. An independent test of it showed a passing read error end a node for good, as a missing parent. An error of the site's own disk is now raised to the trainer, which is tried again (cab67a67).
 
 **Tests.** `tests/ops/test_shipped_parent.py`, `tests/daemon/test_parent.py` and `tests/ops/test_second_month.py`.
 

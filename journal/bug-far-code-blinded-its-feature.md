@@ -71,4 +71,4 @@ The figures are the share of the variance of sound rows that the early sites lea
 | 3 and 4 | 75 | 1.9 to 14 | 1.0 to 1.7 |
 | 2 and 4 | 88 | 1.5 to 14 | 0.44 to 0.50 |
 
-The last two rows show that exclusion does not always protect the early sites either. The cause is not known.
+The last two rows show that exclusion does not always protect the early sites either. The cause was found later, as bug 117.
