@@ -148,8 +148,9 @@ def test_a_batch_that_fails_does_not_rewind_a_stream_or_end_a_pass(is_whole):
     assert max(seen) > 0.7 and aligner.add_gradient.call_count == 10 * (not is_whole)
 
 
-def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes():
-    (data := rows()).features[::100] = math.nan
+@pytest.mark.parametrize(("part", "gap"), [("features", math.nan), ("labels", -100)])
+def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes(part, gap):
+    getattr(data := rows(), part)[::100] = gap
     gradients = gradients_of(task_with(None), as_data((data.features, data.labels), "rows"))
     source = TaskSource(gradients, gradients._model, 0, Metric.named("balanced_accuracy"))
     assert 0.98 < sum(source.classes.values()) / len(gradients.training_rows) < 1

@@ -123,7 +123,7 @@ def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[An
     if balances and not gradients.is_stream:
         with suppress(BadInput):  # flags, or several labels a row
             labels = rows.labels_of(data).long()
-            chances = 1 / labels[labels >= 0].bincount().clamp(min=FEWEST_BALANCED)[labels]
+            chances = (labels >= 0) / labels[labels >= 0].bincount().clamp(min=FEWEST_BALANCED)[labels]
     return (
         each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None
     )

@@ -8,21 +8,22 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from skerry.data.batches import Data, in_order, row_count, take
+from skerry.data.batches import MOST_CLASSES, Data, in_order, row_count, take
 from skerry.data.sifting import Drawn, shuffled_draws
 from skerry.errors import BadInput
 
 
 def labels_of(data: Data) -> Tensor:
-    """-1 for a row that cannot be used."""
+    """-1 for a row that cannot be used, or that has no class."""
 
     def read(indexes: Tensor) -> Tensor:
         if (batch := take(data, indexes)) is None:
             return torch.full_like(indexes, -1)
-        labels: Tensor = batch[-1]
-        if labels.is_floating_point() or labels.ndim != 1 or len(labels) > len(indexes) or labels.min() < 0:
+        labels: Tensor = batch[-1].squeeze(-1) if batch[-1].ndim == 2 else batch[-1]
+        if labels.is_floating_point() or labels.ndim != 1 or len(labels) > len(indexes):
             raise BadInput("Balanced accuracy needs one class for each row. Choose another metric.")
-        return labels.long() if len(labels) == len(indexes) else torch.cat([*map(read, indexes.chunk(16))])
+        labels = labels.long().masked_fill((labels.long() < 0) | (labels.long() >= MOST_CLASSES), -1)
+        return labels if len(labels) == len(indexes) else torch.cat([*map(read, indexes.chunk(16))])
 
     next(in_order(data, 1))  # which raises if no row can be read
     return torch.cat([*map(read, torch.split(torch.arange(row_count(data)), 4096))])
