@@ -16,6 +16,7 @@ from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
 from skerry.tasks.lineage import parent
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, layout_of, parent_of, restore, state_of
+from skerry.tasks.scaling.units import in_parents_units
 from skerry.tensors.scales import fold
 from skerry.trainer.proof import is_better_unscaled, sampled
 from tests.tasks.test_scaling import converted, rows, train, worst_r2
@@ -118,3 +119,9 @@ def test_only_a_new_unit_changes_a_scale_under_the_parents_weights(trained, monk
         nn.functional.mse_loss(model(batch[0]), batch[1]).backward()
         scales.after_step(step / 200)
     assert worst_r2(model.eval()(x if is_new_unit else usual), trained.model(usual).detach()) > 0.99
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a stormy month")
+def test_a_classifier_notices_a_unit_that_is_twelve_times_smaller():
+    rows = 12 * torch.randn(1000, 1, generator=torch.Generator().manual_seed(0)).numpy()
+    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[0.1], [1.0]]).numpy())

@@ -32,4 +32,4 @@ def test_a_manifest_hands_on_the_most_that_each_class_has_had(tmp_path, monkeypa
     for shares in ([1, 1 / 32], [1, 1 / 512, 1 / 64], [1, 0, 0]):
         manifest = average_manifest(plan, [Record(0, b"", 6400, 1, classes=encode_shares(np.array(shares)))], "")
         plan = replace(plan, layout=replace(plan.layout, inherited=Inheritance(taught=manifest.taught)))
-    assert manifest.taught == Taught((1, 0.031, 0.016), (6400, 200, 100)) and manifest.form.fingerprint
+    assert manifest.taught == Taught((1, 0.031, 0.016), (6400, 198, 102)) and manifest.form.fingerprint

@@ -9,14 +9,45 @@ import math
 import struct
 
 import numpy as np
+from msgspec import Struct
 
 from skerry.formats.tally import Floats
 
 PLACES, MOST_EXACT = 64, 256
 MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
+CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 _ALL = 15
 _MAIN = struct.Struct("<HB")
+
+
+class FleetMix(Struct, frozen=True, omit_defaults=True):
+    """Of the rows that train, at all sites."""
+
+    shares: tuple[float, ...] = ()  # of each class, or of each flag being up
+    imbalance: float = 1.0  # see `real_imbalance`
+
+    @staticmethod
+    def of(counts: Floats, rows: float) -> "FleetMix":
+        """`counts` has a line for each site. The result has the same bits on every machine."""
+        if not (total := math.fsum(totals := [math.fsum(each) for each in counts.T])):
+            return FleetMix()
+        squares = math.fsum((counts**2).flat), math.fsum(math.fsum(each) ** 2 for each in counts)
+        imbalance = real_imbalance(np.array(totals) / total, *(each / total**2 for each in squares))
+        return FleetMix(tuple(float(f"{each / rows:.2g}") for each in totals), round(imbalance, 2))
+
+    @property
+    def expected(self) -> Floats:
+        """The mix that a model is to expect, unless its metric counts all classes alike."""
+        evened = np.array([each and each**self.imbalance for each in self.shares], np.float64)
+        return np.asarray(evened / (evened.sum() or 1))
+
+
+def real_imbalance(mix: Floats, squared_counts: float, squared_rows: float) -> float:
+    """The share of its unevenness that chance does not explain. The squares are the sites', over the fleet's."""
+    alike = math.fsum(mix**2)
+    uneven, by_chance = alike - 1 / len(mix), max(0, squared_counts - squared_rows * alike)
+    return max(0.0, 1 - CHANCE * by_chance / uneven) if uneven > 0 else 0.0
 
 
 def encode_shares(shares: Floats) -> bytes:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import zip_longest
 from typing import Literal
 
 import numpy as np
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
-from skerry.formats.class_shares import MOST_EXACT, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, FleetMix, decode_shares
 from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
@@ -121,6 +122,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     refused: Correction | None = None  # it may be the better model, so the sites keep it for `fetch`
     is_unjudged: bool = False  # the average is final for lack of scores or of a rival, and not since it won
     form: Form = Form()
+    class_mix: FleetMix = FleetMix()  # roughly
     taught: Taught = Taught()
     unlike_parent: str = ""  # why the run's initial weights were not scored as the parent
     seal: str = ""  # a checksum of the other fields
@@ -192,23 +194,26 @@ def average_manifest(
         absent=traced if traced and plan.version >= MANIFEST_VERSION else None,
         unlike_parent=plan.layout.inheritance.unlike,
         form=plan.layout.form or Form(),
-        taught=Taught() if plan.layout.form is UNSET else _taught(plan, records),
+        class_mix=(mix := _class_mix(plan, records)),
+        taught=_taught(mix, total_weight(records), plan.layout.inheritance.taught),
     ).sealed()
 
 
-def _taught(plan: Plan, records: Sequence[Record]) -> Taught:
+def _class_mix(plan: Plan, records: Sequence[Record]) -> FleetMix:
+    if plan.training.loss == "quantities" or plan.layout.form is UNSET:
+        return FleetMix()
+    lines = [each.weight * decode_shares(each.classes, MOST_EXACT) for each in records if each.classes]
+    counts = np.array(lines).reshape(-1, MOST_EXACT)
+    return FleetMix.of(counts[:, : int(counts.nonzero()[1].max(initial=-1)) + 1], total_weight(records))
+
+
+def _taught(mix: FleetMix, rows: int, before: Taught) -> Taught:
     """A class that stays scarce, or fades over many months, is held against its best one."""
-    if plan.training.loss == "quantities":
-        return Taught()
-    rows = sum(
-        (each.weight * decode_shares(each.classes, MOST_EXACT) for each in records if each.classes),
-        np.zeros(MOST_EXACT),
+    counts = [round(share * rows) for share in mix.shares]
+    return Taught(
+        tuple(map(max, zip_longest(mix.shares, before.shares, fillvalue=0.0))),
+        tuple(map(max, zip_longest(counts, before.rows, fillvalue=0))),
     )
-    shares, before = rows / max(1, total_weight(records)), plan.layout.inheritance.taught
-    for ours, theirs in ((shares, before.shares), (rows, before.rows)):
-        ours[: len(theirs)] = np.maximum(ours[: len(theirs)], theirs)
-    count = len(np.trim_zeros(rows, "b"))
-    return Taught(tuple(float(f"{each:.2g}") for each in shares[:count]), tuple(map(round, rows[:count].tolist())))
 
 
 def final_manifest(

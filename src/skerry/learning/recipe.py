@@ -5,6 +5,7 @@ Those are the `optimizer`, the class `prior` in the loss, and the statistics of 
 
 import math
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
+from skerry.learning.statistics.balance import FlagPrior
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
@@ -59,11 +61,20 @@ class Recipe:
         self._steps, self._typical_norm, self._shocks = 0, 0.0, Shocks()
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
+        self._flags: FlagPrior | None = None
+        self._is_balanced = False
         self.gauge, self._was_correcting = GossipGauge(self._named, pretrained), False
         self.gauge.has_classes = label_counts is not None
         self._losses: list[Tensor] = []  # since the last update
         if isinstance(self.optimizer, FleetSGD):
             self.optimizer.trust = self._trust
+
+    def balance(self, objective: Objective) -> None:
+        """For a task that `is_balanced`, before its first step."""
+        self._is_balanced = True
+        if objective.kind == "flags":
+            self._flags = FlagPrior()
+            self._loss = partial(objective.loss, adjust=self._flags.adjusted)
 
     def step(self, batch: Any, progress: float) -> float:
         """Train on one batch, and return its loss."""
@@ -98,20 +109,19 @@ class Recipe:
         return is_finite
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
-        return encode_all([self._norms, self._prior], room_bytes, random)
+        return encode_all([self._norms, self._prior or self._flags], room_bytes, random)
 
     def merge(self, encoded: bytes, pull: float) -> None:
-        merge_all([self._norms, self._prior], encoded, pull)
+        merge_all([self._norms, self._prior or self._flags], encoded, pull)
 
     def state_dict(self) -> dict[str, Any]:
         """All but the optimizer's state."""
-        means, meetings = (self._prior.means, self._prior.meetings) if self._prior else (None, None)
         return {
             "numbers": [self._steps, self._typical_norm],
             "gauge": self.gauge.state_dict(),
             "shocks": self._shocks.state_dict(),
-            "means": means,
-            "meetings": meetings,
+            **(self._prior.state_dict() if self._prior else {"means": None, "meetings": None}),
+            **({"flags": self._flags.sums} if self._flags else {}),
             "norms": self._norms.state_dict() if self._norms else [],
         }
 
@@ -127,7 +137,9 @@ class Recipe:
             self._norms.load_state_dict(state["norms"])
         if state["means"] is not None and self._label_counts is not None:
             self._prior = self._new_prior(self._label_counts, len(state["means"]) - 2)
-            self._prior.means, self._prior.meetings = state["means"], state["meetings"]
+            self._prior.load_state_dict(state)
+        if self._flags and "flags" in state:
+            self._flags.sums = np.array(state["flags"])
 
     def _hold_gradients(self) -> None:
         measured, self._losses = self._losses if self.gauge.is_due(self._steps) else [], []
@@ -146,7 +158,9 @@ class Recipe:
         return "sound" if self.gauge.is_compared or self._sites <= LEAST_PEERS else "unproven"
 
     def _new_prior(self, label_counts: Tensor, classes: int) -> ClassPrior:
-        return ClassPrior(label_counts, classes, self._sites, self._settings)
+        prior = ClassPrior(label_counts, classes, self._sites, self._settings)
+        prior.is_balanced = self._is_balanced
+        return prior
 
     def _rate_share(self, progress: float) -> float:
         settings = self._settings

@@ -4,6 +4,7 @@ import copy
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import islice
 from typing import Any, Literal, cast
 
@@ -14,6 +15,8 @@ from torch.utils.data import ConcatDataset
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
+from skerry.formats.class_shares import FleetMix
+from skerry.learning.statistics.balance import balancing, pooled_mix
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
@@ -53,6 +56,15 @@ class Pool:
         rows = torch.tensor([len(tree_leaves(part)[0]) for part in parts.values()])
         batch = tree_map(lambda *columns: torch.cat(columns), *parts.values())
         return batch, torch.tensor(list(parts)).repeat_interleave(rows)
+
+    def balanced(self, logits: Tensor, _: Tensor) -> Tensor:
+        with self._reading:
+            shares = self._mix.shares
+        return balancing(logits, shares, are_flags=self.objective.kind == "flags")
+
+    @cached_property
+    def _mix(self) -> FleetMix:
+        return pooled_mix(self._sites, are_flags=self.objective.kind == "flags")
 
     def measure_scales(self, model: nn.Module, batch_size: int) -> None:
         """Whoever pools the rows can standardise them, so a baseline on raw units would be too easy to match."""
@@ -124,8 +136,9 @@ class PooledTrainer:
 
     def _loss(self, batch: Any, sites: Tensor) -> Tensor:
         objective = self._pool.objective
+        balanced = self._pool.balanced if self._task.is_balanced else None
         if objective.recipe_loss is not None:
-            return objective.loss(self.model, batch)
+            return objective.loss(self.model, batch, balanced)
         *features, labels = batch
         with torch.autocast("cpu", enabled=_has_fast_bfloat16()):
             output = self.model(*features).float()
@@ -133,7 +146,8 @@ class PooledTrainer:
             axis = cast(int, class_axis(output, labels, objective.classes_first))
             shift = nn.functional.pad(counts[sites], (0, output.shape[axis] - counts.shape[1])).log1p()
             output = output + shift.view(*shift.shape, *[1] * (output.ndim - 2)).movedim(1, axis).to(output.device)
-        return objective.of_outputs(output, labels)
+            balanced = None  # that has taken out the fleet's mix too
+        return objective.of_outputs(output, labels, balanced)
 
     def _build_optimizer(self) -> torch.optim.Optimizer:
         rate, decay = self.setting.rate, self.setting.decay

@@ -26,8 +26,10 @@ from skerry.data.names import names_into
 from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Names
 from skerry.formats.plan import Kind
+from skerry.formats.score import Metric
 from skerry.tasks.conversion import within_standardized
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
@@ -73,11 +75,17 @@ class Task:
         self.project: Callable[[nn.Module], object] | None = self._hook("project")
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.has_metric = False  # whether the fleet file names one
+        self.is_balanced = False  # that metric counts all classes alike, and the loss is skerry's, which must do so too
+        self.fleet_mix: Callable[[], FleetMix] = FleetMix  # known once the fleet has trained
         self.names: list[Names] = []  # of the tables that it has asked `read_rows` for so far
         self.shapes: list[tuple[int, ...]] = []  # of a row's parts, once it has returned arrays
         self.targets = Targets(self.build_model, self.loss)
         self._types = BatchTypes(self._trial)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
+
+    def aim_at(self, metric: Metric | None) -> None:
+        self.has_metric = metric is not None
+        self.is_balanced = metric is not None and metric.name == "balanced_accuracy" and self.loss is None
 
     def build_model(self) -> nn.Module:
         with self.blamed("build_model()"):
@@ -173,7 +181,8 @@ class Task:
 
 def fleets_task(fleet: Fleet) -> Task:
     task = load_task(fleet.run.task)
-    task.kind, task.has_metric = fleet.training.loss, fleet.training.headline is not None
+    task.kind = fleet.training.loss
+    task.aim_at(fleet.training.headline)
     task.targets.real = fleet.training.target_range
     return task
 

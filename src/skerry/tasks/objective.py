@@ -28,7 +28,7 @@ from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 Loss = Callable[[nn.Module, Any], Tensor]
-Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes, given the labels
+Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes or flags, given the labels
 
 SAMPLED_ROWS, SAMPLED_BATCHES = 128, 32  # to tell flags from quantities
 SHAPED_BATCHES = 8  # in which rows of varying length may show which axis holds the classes
@@ -101,7 +101,8 @@ class Objective:
         targets = targets.to(outputs.dtype).reshape(outputs.shape)
         if self.kind != "flags":
             return functional.mse_loss(outputs, targets)
-        return functional.binary_cross_entropy_with_logits(self.logits(outputs), targets)
+        logits = self.logits(outputs)
+        return functional.binary_cross_entropy_with_logits(adjust(logits, targets) if adjust else logits, targets)
 
     def logits(self, outputs: Tensor) -> Tensor:
         """Of flags. A flag is raised where its logit is above 0."""

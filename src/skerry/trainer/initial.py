@@ -1,6 +1,7 @@
 """The weights that every site starts from: derived once, checked against the plan, and kept in the state folder."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import zip_longest
 
 from torch import nn
@@ -8,7 +9,9 @@ from torch import nn
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, converted_for, readings_of, release
 from skerry.tasks.loading import Task, load_task
@@ -16,7 +19,7 @@ from skerry.tasks.model import initial_state, layout_of, load_state, state_of, u
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.probe import difference
 from skerry.tasks.undo import random_state_kept
-from skerry.tensors.files import write_state
+from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State, state_digest
 
 _ADVICE = "Use the model that the run was planned with, or provision the run again."
@@ -28,8 +31,14 @@ def site_task(bundle: Bundle) -> Task:
     task = load_task(bundle.task, check_names=False)
     decided = Record(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets, bundle.trained_stamp).read()
     task.kind = bundle.plan.training.loss or (decided or {}).get("kind")
-    task.has_metric, task.targets.real = bundle.plan.training.metric is not None, bundle.settings.target_range
+    task.targets.real, task.fleet_mix = bundle.settings.target_range, partial(_fleet_mix, bundle)
+    task.aim_at(bundle.plan.training.metric)
     return task
+
+
+def _fleet_mix(bundle: Bundle) -> FleetMix:
+    average = patiently(lambda: read_manifest(bundle.average_path))
+    return average.class_mix if average else FleetMix()
 
 
 def build_model(bundle: Bundle, task: Task) -> nn.Module:

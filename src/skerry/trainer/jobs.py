@@ -91,6 +91,8 @@ def train(bundle: Bundle, device: str) -> None:
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
+        if task.is_balanced:
+            recipe.balance(objective)
     gradients = TaskGradients(
         task, model, data, site_info(bundle), max(plan.training.batch_size, 64), withholding_of(bundle)
     )

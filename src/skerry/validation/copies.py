@@ -32,8 +32,8 @@ DEVIATIONS = 2.8  # in a sign test, which the fewest probes can just pass
 
 REPEATED = (
     "its rows that judge have exact copies among those that train, so they cannot show a gain. Give each row once, "
-    "since rare classes are weighted for you, or add site_heldout(site) to the task. If such rows do recur in real "
-    'life, write withhold = "rows" under [training]'
+    'and weight rare classes by metric = "balanced_accuracy" or in a loss of your own. Or add site_heldout(site) to '
+    'the task. If such rows do recur in real life, write withhold = "rows" under [training]'
 )
 LINGERS = (
     "its rows stay alike for longer than the gaps around those that judge, so those cannot show a gain. Pass time= and "

@@ -28,7 +28,7 @@ def describe_withheld(scores: WithheldScores) -> str:
     rows = f"{scores.rows:,} withheld rows"
     if scores.sampled_rows:
         rows = f"{scores.rows:,} rows, of which {scores.sampled_rows:,} may also have trained"
-    rows += ", with classes weighted as in the held-out ones" * scores.reweighted
+    rows += ", without each site's own mix of classes" * scores.reweighted
     return f"{metric.words} {metric.format(scores.final) or 'unknown'} on {rows}; {beside}"
 
 

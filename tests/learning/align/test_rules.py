@@ -11,7 +11,8 @@ from skerry.whole.class_mix import ClassMix, wants_adjustment
 
 def adjusts(training, heldout):
     weights = training.sum(axis=1)
-    evidence = [ClassMix(*counts).evidence(counts[0].sum()) for counts in zip(training, heldout, strict=True)]
+    fleet = training.sum(axis=0) / weights.sum()
+    evidence = [ClassMix(*counts, fleet).evidence(counts[0].sum()) for counts in zip(training, heldout, strict=True)]
     return wants_adjustment(np.average(evidence, axis=0, weights=weights), weights.sum())
 
 
@@ -29,6 +30,24 @@ def test_the_loss_is_adjusted_only_where_any_class_is_scored_at_any_site(sites):
 def test_held_out_rows_of_a_quiet_spell_or_of_a_breakdown_do_not_adjust_the_loss(heldout):
     random = np.random.default_rng(0)
     assert not adjusts(random.multinomial(8000, [0.7, 0.1, 0.1, 0.1], 4), random.multinomial(500, heldout, 4))
+
+
+@pytest.mark.parametrize("heldout", [[0.75, 0.25, 0], [0.76, 0.12, 0.12]], ids=["an icy week", "old faults"])
+def test_held_out_rows_with_more_faults_do_not_adjust_the_loss(heldout):
+    random = np.random.default_rng(0)
+    assert not adjusts(random.multinomial(8000, [0.94, 0.02, 0.04], 4), random.multinomial(2000, heldout, 4))
+
+
+def test_an_adjusted_loss_owes_nothing_to_the_held_out_mix():
+    own, fleet = np.array([900, 100, 0]), np.array([0.94, 0.03, 0.03])
+    assert np.array_equal(*(ClassMix(own, np.array(each), fleet).shift(3) for each in ([50, 50, 0], [34, 33, 33])))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no setting says that any class may occur at any site")
+def test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out():
+    random = np.random.default_rng(0)
+    training = random.multinomial(1400, random.dirichlet(np.full(12, 0.1), 16))
+    assert adjusts(training, random.multinomial(600, np.full(12, 1 / 12), 16)) == adjusts(training, training)
 
 
 def test_sites_with_one_class_of_many_each_keep_the_plain_loss():

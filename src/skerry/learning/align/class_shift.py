@@ -1,48 +1,76 @@
-"""Adjusts a classifier's loss during the passes, by a hook on its outputs, so that a user's own loop gets it too."""
+"""Adjusts a classifier's loss during the passes, by a hook on its outputs, so that a user's own loop gets it too.
 
-from collections.abc import Callable, Iterator
+It has two parts: the fleet's mix of classes, if the metric counts them alike, and how the site's differs from that, if
+the fleet finds that it should: see `whole.class_mix`. Both come from rows that train.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from functools import cached_property
+from functools import cached_property, partial
 from statistics import fmean
+from typing import NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, label_counts, shuffled
+from skerry.data.devices import tolerated
+from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.aligner import Aligner
+from skerry.learning.statistics.balance import balancing
+from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import class_axis
+from skerry.tasks.objective import Objective, class_axis
+from skerry.tasks.scoring import evaluating
+from skerry.tasks.undo import random_state_kept
+from skerry.tensors.scales import Floats
 from skerry.whole.class_mix import ClassMix
 
 LEAST_HELDOUT_ROWS = 16  # the mix of classes of fewer would tell their labels
 MOST_WATCHED = 256  # outputs of a batch
 
 
-class ClassShift:
-    """It does nothing unless the task has a `site_heldout`, of which it reads only the labels, and no loss of its own.
+class _Own(NamedTuple):
+    axis: int  # of the classes, among the outputs'
+    mix: ClassMix
 
-    `task` loads the task when it is first needed. Without `data`, the site's rows are the task's.
+
+class ClassShift:
+    """It does nothing for a task with a loss of its own. Nor does it balance a loop's, which may do that itself.
+
+    `task` loads the task when it is first needed. Without `data`, the site runs a loop. An error in reading what the
+    loss needs fails the batch, and is not remembered, so that no site aligns on another loss than its peers.
     """
 
     def __init__(self, task: Callable[[], Task], model: nn.Module, site: SiteInfo, data: Data | None = None) -> None:
-        self._task, self._model, self._data, self._site = task, model, data, site
-        self._axis, self._is_wanted = 1, False
+        self._load, self._model, self._data, self._site = task, model, data, site
+        self.is_drawn = False  # rare classes are drawn more often, which balances them already. Until `adjust`
+        self._is_wanted = False
         self._leanings: list[float] | None = None
 
     def tell(self, aligner: Aligner) -> None:
         """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
-        aligner.class_mix, self._is_wanted = self._mix, aligner.adjusts
+        aligner.class_mix = self.vote
+        self.adjust(aligner.adjusts)
 
     def evidence(self, rows: int) -> tuple[float, ...]:
-        """What whole passes decide by. Empty if the loss could not be adjusted."""
-        return tuple(self._mix.evidence(rows).tolist()) if self._mix else ()
+        """What whole passes decide by. Empty if the site has no say."""
+        return tuple(self.vote.evidence(rows).tolist()) if self.vote else ()
 
-    def adjust(self, is_wanted: bool) -> NDArray[np.int64] | None:
-        """Outside the passes. Returns the counts of the classes that the loss is then adjusted towards, if it is."""
-        self._is_wanted = is_wanted
-        return self._mix.heldout if is_wanted and self._mix else None
+    def adjust(self, is_wanted: bool) -> Floats | None:
+        """Outside the passes. Returns the fleet's mix of classes, if the loss is then adjusted towards that."""
+        self._is_wanted, self.is_drawn = is_wanted, False
+        return self._own.mix.fleet if not self.trouble and is_wanted and self._own else None
+
+    @property
+    def trouble(self) -> str | None:
+        """Why the site cannot give the fleet's loss just now."""
+        try:
+            _ = self._is_wanted and self._own, self._balanced and self._mix
+        except Exception as error:
+            return f"it cannot count its classes, which the fleet's loss needs: {describe_error(error)}"
+        return None
 
     def take_leaning(self) -> float | None:
         """That of `ClassMix`, over the outputs for the plain loss since the last call."""
@@ -51,32 +79,79 @@ class ClassShift:
 
     @contextmanager
     def applied(self) -> Iterator[None]:
+        hooks: list[Callable[..., Tensor | None]] = []
+        if self._data is None and self.trouble:  # a loop must not meet the error. It sits the pass out
+            pass
+        elif self._is_wanted and self._own:
+            hooks.append(partial(_without_own_mix, self._own))
+        elif self._leanings is not None and self.vote:
+            hooks.append(self._watch)
+        if not self.is_drawn and self._balanced:
+            hooks.append(partial(_balanced, self._balanced, self._mix.shares))
         with ExitStack() as undo:
-            if (self._is_wanted or self._leanings is not None) and self._mix:
-                undo.enter_context(self._model.register_forward_hook(self._shifted if self._is_wanted else self._watch))
+            for hook in hooks:
+                undo.enter_context(self._model.register_forward_hook(hook))
             yield
 
     def _watch(self, model: nn.Module, arguments: object, outputs: Tensor) -> None:
-        assert self._mix is not None and self._leanings is not None
+        assert self._own and self._leanings is not None
         with suppress(Exception):  # a loop may also call its model for other outputs
-            if len(lines := outputs.detach().movedim(self._axis, -1).flatten(0, -2)[:MOST_WATCHED]):
-                self._leanings.append(self._mix.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
-
-    def _shifted(self, model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
-        assert self._mix is not None
-        shift = torch.from_numpy(self._mix.shift(outputs.shape[self._axis])).to(outputs)
-        return outputs + shift.view(-1, *[1] * (outputs.ndim - 1 - self._axis))
+            if len(lines := outputs.detach().movedim(self._own.axis, -1).flatten(0, -2)[:MOST_WATCHED]):
+                self._leanings.append(self._own.mix.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
 
     @cached_property
-    def _mix(self) -> ClassMix | None:
-        with suppress(Exception), torch.no_grad():  # aligning is best effort, and the plain loss is always there
-            if (task := self._task()).loss is not None or not task.has_site_heldout:
-                return None
-            data = task.site_data(self._site) if self._data is None else self._data
-            *features, labels = for_model(next(shuffled(data, 2, [0])), self._model)
-            axis, heldout = class_axis(self._model(*features), labels), task.site_heldout(self._site)
-            if axis is not None and heldout is not None:
-                self._axis, own, wanted = axis, label_counts(data), label_counts(heldout)
-                if own is not None and wanted is not None and own.any() and wanted.sum() >= LEAST_HELDOUT_ROWS:
-                    return ClassMix(own.numpy(), wanted.numpy())
+    def vote(self) -> ClassMix | None:
+        """With the labels of `site_heldout`. A site that cannot read them has no say, and follows the others."""
+        with tolerated():
+            heldout = self._task.site_heldout(self._site) if self._task.has_site_heldout and self._own else None
+            counts = None if heldout is None else label_counts(heldout)
+            if self._own and counts is not None and counts.sum() >= LEAST_HELDOUT_ROWS:
+                return ClassMix(self._own.mix.training, counts.numpy(), self._fleet)
         return None
+
+    @cached_property
+    def _task(self) -> Task:
+        return self._load()
+
+    @cached_property
+    def _mix(self) -> FleetMix:
+        return self._task.fleet_mix()
+
+    @property
+    def _fleet(self) -> Floats:
+        """What is left in the outputs once the site's own mix is out. Balancing then takes that out too."""
+        return np.array(self._mix.shares) if self._balanced else self._mix.expected
+
+    @cached_property
+    def _own(self) -> _Own | None:
+        if self._task.loss is not None or not self._fleet.any():
+            return None
+        with evaluating(self._model), random_state_kept():
+            data = self._task.site_data(self._site) if self._data is None else self._data
+            *features, labels = for_model(next(shuffled(data, 2, [0])), self._model)
+            if (axis := class_axis(self._model(*features), labels)) is None or (own := label_counts(data)) is None:
+                return None
+        return _Own(axis, ClassMix(own.numpy(), own.numpy(), self._fleet)) if own.any() else None
+
+    @cached_property
+    def _balanced(self) -> Objective | None:
+        if self._data is None or not self._task.is_balanced:
+            return None
+        with random_state_kept():
+            objective = self._task.objective(self._model, self._data)
+        return objective if objective.kind in ("classes", "flags") else None
+
+
+def _without_own_mix(own: _Own, model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
+    shift = torch.from_numpy(own.mix.shift(outputs.shape[own.axis])).to(outputs)
+    return outputs + shift.view(-1, *[1] * (outputs.ndim - 1 - own.axis))
+
+
+def _balanced(
+    objective: Objective, shares: Sequence[float], model: nn.Module, arguments: object, outputs: Tensor
+) -> Tensor:
+    if objective.kind == "flags":
+        logits = balancing(objective.logits(outputs.float()), shares, are_flags=True)
+        return logits.sigmoid() if objective.gives_chances else logits
+    axis = 1 if objective.classes_first else -1
+    return balancing(outputs.movedim(axis, -1), shares, are_flags=False).movedim(-1, axis)

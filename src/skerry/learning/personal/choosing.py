@@ -43,6 +43,7 @@ def personalised(
     gradients, states = TaskGradients(task, model, data, site, withholding=withholding), {"average": state_of(model)}
     gradients.shift.adjust(adjusts)
     balances = training.metric == Metric.named("balanced_accuracy") and not adjusts
+    gradients.shift.is_drawn = balances and gradients.objective.kind == "classes"
     if reason := tune(model, final, gradients, site.index, balances=balances):
         return SiteModel("final", reason), None
     states["final"] = state_of(model)  # the names are the seal's, for the model that stands and its challenger

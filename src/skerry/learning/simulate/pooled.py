@@ -11,6 +11,7 @@ from torch.utils.data import Subset
 from skerry.data.batches import Data, for_model, in_order, row_count
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.statistics.balance import balancing
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 from skerry.tensors.addends import Values
@@ -51,15 +52,20 @@ class CellGradients:
 
     @cached_property
     def _mixes(self) -> list[ClassMix | None]:
-        return [ClassShift(lambda: self._task, self._model, site, data)._mix for site, data in self._rows.items()]
+        return [ClassShift(lambda: self._task, self._model, site, data).vote for site, data in self._rows.items()]
 
     def _loss(self, pool: "_Pool", chosen: Tensor) -> Tensor:
         features, labels = for_model((pool.features[chosen], pool.labels[chosen]), self._model)
-        if not self._adjusts:
+        if not (self._adjusts or self._task.is_balanced):
             return self._objective.loss(self._model, (features, labels))
         outputs = self._model(features)
-        shifts = np.stack([mix.shift(outputs.shape[-1]) for mix in self._mixes if mix])[pool.owners[chosen]]
-        return self._objective.of_outputs(outputs + torch.from_numpy(shifts).to(outputs), labels)
+        if self._adjusts:
+            shifts = np.stack([mix.shift(outputs.shape[-1]) for mix in self._mixes if mix])[pool.owners[chosen]]
+            outputs = outputs + torch.from_numpy(shifts).to(outputs)
+        return self._objective.of_outputs(outputs, labels, self._balanced if self._task.is_balanced else None)
+
+    def _balanced(self, logits: Tensor, _: Tensor) -> Tensor:
+        return balancing(logits, self._task.fleet_mix().shares, are_flags=self._objective.kind == "flags")
 
 
 class _Pool:

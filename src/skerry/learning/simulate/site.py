@@ -101,6 +101,8 @@ class Site:
             counts = label_counts(self.data) if self.objective.kind == "classes" else None
             loss = self.objective.recipe_loss
             self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, has_parent, trial.learning)
+            if task.is_balanced:
+                self.recipe.balance(self.objective)
         optimizer, others = self.recipe.optimizer, [self.recipe]
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index

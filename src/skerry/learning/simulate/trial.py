@@ -16,6 +16,7 @@ from skerry.data.sampling import sample_of
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.plan import AlignSchedule, SitePlan, TrainingPlan
@@ -24,6 +25,7 @@ from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import WholeSettings
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.real import RealRun
+from skerry.learning.statistics.balance import pooled_mix
 from skerry.planning.align import schedule_align
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
@@ -133,6 +135,16 @@ class Setup:
     costs: Costs
     real: RealRun | None = None
     tell: Progress = lambda *_: None
+
+    def __post_init__(self) -> None:
+        self.task.aim_at(self.metric)
+        self.task.fleet_mix = lambda: self._fleet_mix
+
+    @cached_property
+    def _fleet_mix(self) -> FleetMix:
+        sites = (self.data(self.info(site)) for site in range(self.trial.sites))
+        kind = self.task.objective(self.initial, self.data(self.info(0))).kind
+        return pooled_mix(sites if kind in ("classes", "flags") else (), are_flags=kind == "flags")
 
     @cached_property
     def training(self) -> TrainingPlan:

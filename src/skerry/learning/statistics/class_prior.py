@@ -11,11 +11,14 @@ meets, and a row competes with the strangers of its class even where the site ha
 others, because classes at different sites can be told apart by whatever marks the site.
 """
 
+from typing import Any
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from skerry.formats.class_shares import real_imbalance
 from skerry.formats.learning import LearningSettings
 from skerry.learning import coding
 
@@ -23,7 +26,6 @@ BLEND = 0.005  # of the fleet's mix into the site's
 ACQUAINTED = 0.02  # two classes are half strangers if they meet this often, against a fleet without skew
 MOST_PAIRED_CLASSES = 64  # among more, all count as strangers
 MEETINGS_SHARE = 0.2  # of the statistic's room
-CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 
 
 class ClassPrior:
@@ -36,9 +38,23 @@ class ClassPrior:
         self._counts = counts = np.zeros(classes, np.float32)
         counts[: len(label_counts)] = label_counts.cpu().numpy()
         self._sites, self._settings = sites, settings
-        self._pairs = first, second = np.triu_indices(classes if classes <= MOST_PAIRED_CLASSES else 0)
-        self.means: coding.Values = np.append(counts, [counts @ counts, counts.sum() ** 2]).astype(np.float32)
-        self.meetings: coding.Values = counts[first] * counts[second] / max(counts.sum(), 1)
+        self.is_balanced = False  # the model is to expect all classes alike
+        self._pairs = np.triu_indices(classes if classes <= MOST_PAIRED_CLASSES else 0)
+        self.means, self.meetings = self._part(counts)
+
+    def _part(self, counts: coding.Values) -> tuple[coding.Values, coding.Values]:
+        """What a site with these rows puts into gossip."""
+        means = np.append(counts, [counts @ counts, counts.sum() ** 2]).astype(np.float32)
+        return means, counts[self._pairs[0]] * counts[self._pairs[1]] / max(counts.sum(), 1)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"means": self.means, "meetings": self.meetings, "counts": self._counts}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """Gossip keeps the sum of the sites' estimates. So a site whose rows have changed adds the change."""
+        now, before = self._part(self._counts), self._part(np.asarray(state.get("counts", self._counts)))
+        self.means = (np.asarray(state["means"]) + (now[0] - before[0])).clip(0)
+        self.meetings = (np.asarray(state["meetings"]) + (now[1] - before[1])).clip(0)
 
     @property
     def fleet_labels(self) -> float:
@@ -61,21 +77,17 @@ class ClassPrior:
         present = classes.cpu().numpy()
         counts = self.means[:-2].astype(np.float64)
         fleet = (counts + 1 / self._sites) / (counts.sum() + len(counts) / self._sites)
-        real = self._real_imbalance(fleet)
+        real = real_imbalance(
+            fleet, *(each / self._mean_rows() ** 2 / self._sites for each in self.means[-2:].tolist())
+        )
         blend = BLEND + self._settings.imbalance_blend * real**2
         own = self._counts + (blend * self._counts.sum() + 1) * fleet
         strangers = self._settings.strangers_blend * self._counts[present, None] * self._strangeness(present, fleet)
         target = fleet**real / (fleet**real).sum()  # the mix that the model is to expect
+        if self.is_balanced:  # a class without rows must not be expected, since nothing would hold it down
+            target = np.where(counts > 0, 1 / len(fleet), fleet)
         parts = (own / target, strangers, fleet / target)
         return torch.addcmul(*(torch.from_numpy(part).float().to(labels.device) for part in parts)).log()[places]
-
-    def _real_imbalance(self, fleet: coding.Values) -> float:
-        """The share of the fleet's unevenness that chance does not explain."""
-        squared_counts, squared_rows = self.means[-2:].tolist()
-        alike = float(fleet @ fleet)
-        uneven = alike - 1 / len(fleet)
-        by_chance = max(0, squared_counts - squared_rows * alike) / self._mean_rows() ** 2 / self._sites
-        return max(0.0, float(1 - CHANCE * by_chance / uneven)) if uneven > 0 else 0.0
 
     def _strangeness(self, present: NDArray[np.int64], fleet: coding.Values) -> coding.Values:
         """From 0 to 1, for each of the classes `present` against every class."""

@@ -89,8 +89,8 @@ class LoopGradients:
     def absence(self) -> str | None:
         """Why the site can take no part in the passes."""
         loop = self._loop
-        if loop.loss:
-            return None
+        if (trouble := self.shift.trouble) or loop.loss:
+            return trouble
         if loop.watch.rivalry:
             return "its loop's optimizers follow different losses, and skerry.join was given no loss"
         return None if loop.is_running else "its loop left early, and its loss is unknown: give skerry.join a loss"

@@ -1,0 +1,35 @@
+# Bug 113: rows that judge set the classes' weights
+
+**Found by** an independent test of signing off. One icy week in `site_heldout()` cut another fault's recall from 74 to 25, as a clear gain. Old faults that were kept there, as the manual advises, raised false alarms from 0.2% to 3.9%.
+And under `metric = "balanced_accuracy"` a fleet without whole passes scored 51, where a weighted loop scored 85.
+
+**Causes.** The adjusted loss moved each site's mix to that of its held-out rows, and the seal weighted classes alike, so a class that those lacked counted for nothing. The metric reached only whole passes, and only for classes.
+
+**Fix.** Two things had been one:
+
+| | Who says | By what |
+| --- | --- | --- |
+| What each class counts for | The metric, or the user's loss | Under balanced accuracy, the fleet's shares are added to the outputs in the default loss. Whole passes go on drawing rare classes more often instead |
+| Whether a site's own mix is taken out | Training always does. The passes do if most sites differ from the fleet, and their held-out rows are more even | Towards the mix that training expects. The seal weights by that too |
+
+The fleet's mix comes from the shares that contributions already carry. It is in the average's manifest, so all sites have the same before the first pass, at no cost in bytes. In training they average it by gossip, now also for flags.
+
+An error while a site counted its classes was remembered as "no adjustment", so that site aligned on another loss than its peers. It now fails the batch and is tried again. A site that cannot read its held-out rows only loses its say.
+
+**What failed.** The first try moved sites to the fleet's pooled mix. Eight sites of `turbine` pool to an uneven mix by chance, which training takes out and those passes put back. One run each, with 48 steps, no gossip and 40 passes:
+
+| Towards | The held-out mix, as before | The pooled mix | **Shipped:** that, without what chance explains |
+| --- | --- | --- | --- |
+| Accuracy | 82.6 | 78.3 | 82.5 |
+
+Never adjusting was not shipped, since it [costs that workload 10 points](aligning.md#the-loss), and always adjusting costs another 24. So held-out labels still make that one choice. Only a new setting could replace them.
+
+**Tests:** `tests/learning/test_class_weights.py`, and those on held-out rows in `tests/learning/align/test_rules.py`.
+
+**Costs.** A task whose classes are uneven in the whole fleet, and whose held-out rows are even, must now name the metric to have them weighted. With over 256 classes the passes are neither adjusted nor, if sketched, balanced.
+Nor are those of a run that 0.8.0 planned. Published figures for 600 sites were not measured again.
+
+## Mended data
+
+An independent test of the operator's tools mended one site's `data` after 4% of its steps. A class that only its true rows had got a recall of 49, for 96. The restored estimate of the fleet's mix lacked that class, so the loss taught that it has no share.
+Checkpoints now hold the counts, and a site adds any change in them to its estimate. Test: `test_a_class_that_mended_data_has_brought_enters_the_fleets_mix`.
