@@ -60,7 +60,8 @@ class ClassMix:
     def shift(self, classes: int) -> Values:
         """What to add to the outputs in the loss."""
         own, fleet = (_padded(each / each.sum(), classes) for each in (self.training, self.fleet))
-        shift: Values = np.log(np.divide(own, fleet, out=np.ones(classes), where=fleet > 0) + BLEND).astype(np.float32)
+        blend = BLEND + 1 / self.training.sum()  # and one row more, as in training
+        shift: Values = np.log(np.divide(own, fleet, out=np.ones(classes), where=fleet > 0) + blend).astype(np.float32)
         return shift
 
     def leaning(self, outputs: Values) -> float:
