@@ -42,7 +42,7 @@ def test_a_stored_order_stands_if_it_was_for_this_run(daemon, is_for_this_run):
     site, order = daemon.site, order_for(daemon, daemon.bundle.plan.digest if is_for_this_run else "last month's")
     site._host.transport.generations.hear({OBSERVER: 2})
     asyncio.run(site._host.control_db.put({"order": msgspec.msgpack.encode(order)}))
-    asyncio.run(site._order.open(site._host.is_for_this_run))
+    asyncio.run(site.order.open(site._host.is_for_this_run))
     assert (site.clock.cutoff_s == 1.0) == is_for_this_run
 
 
@@ -50,7 +50,7 @@ def test_an_order_that_half_the_cell_took_before_its_key_was_retired_reaches_the
     site, order = daemon.site, order_for(daemon, daemon.bundle.plan.digest)
 
     async def story():
-        await site._order.open(site._host.is_for_this_run)
+        await site.order.open(site._host.is_for_this_run)
         site._host.transport.generations.hear({OBSERVER: 2})
         for caller in (ORDERER, 1, 1, ORDERER):
             with pytest.raises(Refusal):
