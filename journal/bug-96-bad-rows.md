@@ -15,7 +15,7 @@ The verdict refused any sum that was not finite.
 - Judging skips and counts what the average cannot score. What only the candidate cannot score is in no sum, and counts as wholly lost: the gain on the rest has to cover it.
 - A loop skips whole batches, as it does in training. Only a candidate's own failures are searched by row, in batches of the loop's size.
 
-The same mistake was in the balancing of classes: one row with a gap turned it off at that site.
+The same mistake was in the balancing of classes: one row with a gap, or without a label, turned it off at that site. A second independent test found the latter.
 
 | For rows that only the candidate fails on | |
 | --- | --- |
@@ -23,7 +23,7 @@ The same mistake was in the balancing of classes: one row with a gap turned it o
 | Count the whole site as lost | One row at one site of four would ask for a gain of 33 points, which is a veto again |
 | **Count those rows as lost** | A few rows cost a few rows |
 
-**Tests.** `tests/trainer/test_bad_rows.py`.
+**Tests.** `tests/trainer/test_bad_rows.py`. On real nodes the three cases now score 90.7, 96.3 and 82.5, in one run each.
 
 **Cost.** Judging runs both models over its rows once more, and each batch of a pass has its gradient summed once more. A batch with a bad row takes about three times as long.
 A stream's batch whose tensors differ in length, such as a graph's, is still skipped whole.

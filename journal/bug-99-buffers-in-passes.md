@@ -15,5 +15,5 @@ Statistics that are the same in the average as at the start rest, like weights t
 
 **Cost.** 128 products of a matrix and a vector for each such layer and pass.
 
-**Still open.** The average's own vectors are held for the last 15% of training, so where no correction ships its norms can reach 1.7.
+**Still open.** The average's own vectors are held for the last 15% of training, so where no correction ships its norms can reach 2.3.
 A bound that a user's own module keeps in a buffer is not known to skerry, and needs `project`.
