@@ -154,6 +154,8 @@ def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes(part, gap):
     gradients = gradients_of(task_with(None), as_data((data.features, data.labels), "rows"))
     source = TaskSource(gradients, gradients._model, 0, Metric.named("balanced_accuracy"))
     assert 0.98 < sum(source.classes.values()) / len(gradients.training_rows) < 1
+    source.begin_pass(Steering(classes=(1000, 1000, 1)), 64)
+    assert (source._chances > 0).sum() == sum(source.classes.values())
 
 
 @pytest.mark.parametrize("is_loop", [False, True])

@@ -86,11 +86,11 @@ class TaskSource:
             return 0
         count, self._batch_rows = gradients.batching(rows)
         self._visit, self._compared = visit_of(steering), []
-        has_worths = self._labels is not None and max(classes) < len(steering.worths)
+        has_worths = bool(classes) and max(classes) < len(steering.worths)
         self.shift.is_drawn = has_worths
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
-            self._chances = torch.tensor(steering.worths)[self._labels] if has_worths else None
+            self._chances = torch.tensor([*steering.worths, 0])[self._labels] if has_worths else None
             sampled = gradients.sampled_draws()
             self._batches = sampled or draws(gradients.training_rows, self._batch_rows, seed, self._chances)
         return count * self._batch_rows
