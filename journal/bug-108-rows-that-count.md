@@ -17,7 +17,7 @@ Always leaving them out was not chosen: small sites withhold just `least_rows`, 
 **A bug of that fix,** found by an independent test of it: a site with two heads that lacked only the last label was refused, since the batch's last tensor stood for all targets.
 A row now counts if any head gets a gradient, or if the loss cannot be followed. Labels alone decide only where a batch has no other tensor that could be a target.
 Another: the made-up outputs lay between 0.25 and 0.75, so a loss that clamps at 1 seemed to use no row. Outputs of any size, and the real ones, are tried too, and a loss that uses none is taken to use all.
-A batch that is a dataclass counted as one row, so no site scored the model. Its fields are now read like a dict's.
+A batch that is a dataclass counted as one row, so no site scored the model. Its fields are now read like a dict's, so the loop's loss judges. As with a dict, a loss alone cannot show that a model is of no use.
 
 **What remains.** A loop's loss is not tried. One that masks by a code of its own is believed, and one that also learns from rows labelled -100 needs `least_rows` labelled ones (`test_a_loops_rows_count_if_its_loss_uses_them`).
  A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.
