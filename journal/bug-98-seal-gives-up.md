@@ -10,6 +10,7 @@
 
 - While missing sites could turn the verdict, the seal waits until the deadline, and names them. That holds for sites that are down, lack a trainer or lack the bytes. The earlier limits are now the least that it waits.
   It asks ever more seldom, an eighth of the time waited apart, so a wait of days takes about sixty rounds. An order or a neighbour's return ends a pause at once.
+- A run that `finish` has ended early gets only those limits. Moving its deadline along with the cutoff was tried first: one hung trainer then held an ordered run for an hour.
 - A refused last model is named in the seal. Sites keep it over restarts, and `fetch` writes it without a manifest.
 - `verify` fails an average that is final for lack of scores or of a result. It passes one that the judges found no worse.
 

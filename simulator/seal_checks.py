@@ -90,7 +90,7 @@ class SealChecks:
         taken_s = self._sealed.time_s - calm_s
         manifest = fleet.finals[0].manifest if fleet.finals else None
         if manifest and (manifest.absent or manifest.judged_weight < sum(x.weight for x in manifest.contributors)):
-            allowed_s += max(0, fleet.cutoff_s + fleet.plan.duration_s - fleet.plan.cutoff_s - calm_s)  # for those
+            allowed_s += max(0, fleet.plan.duration_s - calm_s) * (fleet.cutoff_s == fleet.plan.cutoff_s)  # for those
         require(taken_s <= allowed_s, f"in time: sealed {taken_s:.0f} s after the last fault, not {allowed_s:.0f}")
 
     def is_correction_lost(self) -> bool:

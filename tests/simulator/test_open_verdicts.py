@@ -67,6 +67,15 @@ def test_an_order_ends_the_wait():
         heal()
 
 
+def test_a_run_that_an_order_has_ended_early_does_not_wait_for_its_deadline():
+    with sealing(4, 4, duration_s=20 * HOUR_S) as (fleet, trouble):
+        fleet.run_for(10 * HOUR_S)
+        give_order(fleet, 0, fleet.now_s + fleet.plan.link.patience_s)
+        heal = without_a_site(fleet, trouble)
+        assert fleet.run_until(lambda: fleet.events("sealed"), within_s=4 * fleet.plan.merge.grace_s)
+        heal()
+
+
 def test_a_refusal_is_not_proposed_again_once_the_missing_site_is_back(monkeypatch):
     async def ask(self, request, *arguments, original=Proposer._ask):
         if isinstance(request.request, Accept) and not failed:

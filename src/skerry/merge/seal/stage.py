@@ -194,9 +194,9 @@ class Sealing:
                 self._busy_until = max(self._busy_until, now())
 
     def _time_left_s(self) -> float:
-        """Until the deadline, which an order to finish moves as far as the cutoff."""
-        plan = self._context.plan
-        return self._clock.cutoff_s + plan.duration_s - plan.cutoff_s - self._clock.elapsed_s()
+        """Until the deadline. An order that has ended training early asks for the result now."""
+        plan, clock = self._context.plan, self._clock
+        return 0.0 if clock.cutoff_s < plan.cutoff_s else plan.duration_s - clock.elapsed_s()
 
     def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
         """An order that came before the seal was to close aligning, and not to drop scores that are coming."""
