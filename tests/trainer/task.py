@@ -22,8 +22,27 @@ def rows(seed, count):
     return features, features[:, :4].argmax(1)
 
 
+class SlowStream(torch.utils.data.IterableDataset):
+    """Until the file exists, its rows come slowly, and take no processor time."""
+
+    def __init__(self, path):
+        self.path = Path(path)
+
+    def __len__(self):
+        return 600
+
+    def __iter__(self):
+        for number, row in enumerate(zip(*rows(0, 600), strict=True)):
+            if number >= 580 and not self.path.exists():
+                time.sleep(0.5)
+            yield row
+        self.path.touch()
+
+
 def site_data(site):
     match os.environ.get("MISCHIEF", "").split(" ", 1):
+        case ["trickles", path]:
+            return SlowStream(path)
         case ["needs", path]:
             Path(path).read_bytes()
         case ["prefetches", path]:

@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 import torch
 
+from skerry.data.skipping import Guarded
 from skerry.errors import RunFailed
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
@@ -140,3 +141,13 @@ def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypa
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert site.last().label.weight == 12_000
+
+
+def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch):
+    stream = LONG.replace("2000", "20000").format(bad=20_000, target="X[index % 1000, :2]")
+    site, rows = lone(tmp_path, monkeypatch, "Long", "False", stream), []
+    monkeypatch.setattr(Guarded, "on_row", lambda: rows.append(None))
+    for site.stop_at in 5, 10:
+        rows.clear()
+        assert jobs.run_job("train", site.bundle) is None
+    assert site.last().label.weight == 20_000 and 0 < len(rows) < 20_000

@@ -94,3 +94,14 @@ def test_a_trainer_that_fails_is_replaced_though_a_thread_of_its_task_goes_on(si
     assert "No such file" in site.wait_for("trainer_failed")["problem"]
     (tmp_path / "mounted").touch()
     site.wait_for("checkpoint")
+
+
+def node_that_minds_no_work(path):
+    supervisor.BUSY_TIMEOUT = 0  # so that it may take any time to import torch
+    impatient_node(path, 2)
+
+
+def test_a_trainer_that_reads_its_rows_slowly_is_not_killed_as_hung(site, tmp_path):
+    site.fork(node_that_minds_no_work, mischief=f"trickles {tmp_path / 'read'}")
+    wait_until(lambda: site.events("trainer_failed") or site.events("checkpoint"), "its first steps")
+    assert not site.events("trainer_failed")

@@ -10,7 +10,7 @@ from skerry import linux
 from skerry.daemon.daemon import Daemon, run_daemon
 from skerry.daemon.site_model import ensure_site_model
 from skerry.daemon.trainer_server import AWAY
-from skerry.daemon.workers import Failure, Job, RunJob, in_process, in_thread
+from skerry.daemon.workers import Child, Failure, Job, RunJob, in_process, in_thread
 from skerry.errors import BadInput, QuotingError, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.site_model import SiteModel
@@ -96,21 +96,23 @@ class Supervisor:
                 return
 
     async def _train(self, daemon: Daemon, most_timeouts: int) -> Failure | None:
-        """One run of the trainer. A process that hangs is killed, which a thread cannot be."""
+        """One run of the trainer. A process that hangs is killed, which a thread cannot be. Reading rows is no hang."""
         if self.worker is not in_process:
             return await self.worker("train", daemon.bundle)
-        pids: list[int] = []
-        job, trainer = asyncio.ensure_future(in_process("train", daemon.bundle, pids.append)), daemon.trainer
+        children: list[Child] = []
+        job, trainer = asyncio.ensure_future(in_process("train", daemon.bundle, children.append)), daemon.trainer
         timeouts = used_s = 0.0  # counted, not timed, because the whole machine may have been asleep
-        trainer.has_process = True
+        trainer.has_process, reads = True, list[int]()
         try:
             while timeouts < most_timeouts:
                 await asyncio.wait([job], timeout=trainer.patience_s)
                 if job.done():
                     return job.result()
-                before_s, used_s = used_s, sum(map(linux.processor_s, pids))
-                trainer.is_idle = used_s - before_s < IDLE_SHARE * trainer.patience_s
-                state = trainer.status.state
+                before_s, used_s = used_s, sum(linux.processor_s(child.pid) for child in children)
+                reads_before, reads = reads, [child.last_read_ns for child in children]
+                has_read = bool(reads_before) and reads != reads_before
+                trainer.is_idle = not has_read and used_s - before_s < IDLE_SHARE * trainer.patience_s
+                state = None if has_read else trainer.status.state
                 timeouts = timeouts + 1 if state == "stalled" else timeouts + BUSY_TIMEOUT if state in AWAY else 0
             return HUNG
         finally:

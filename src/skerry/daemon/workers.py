@@ -7,7 +7,7 @@ import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -31,7 +31,16 @@ class Failure(Struct, frozen=True):
 RunJob = Callable[[Job, Bundle], Failure | None]
 
 
-async def in_process(job: Job, bundle: Bundle, on_start: Callable[[int], None] = lambda pid: None) -> Failure | None:
+class Child(NamedTuple):
+    pid: int
+    verdict: int  # the descriptor of its output, which it touches while it reads rows
+
+    @property
+    def last_read_ns(self) -> int:
+        return os.fstat(self.verdict).st_mtime_ns
+
+
+async def in_process(job: Job, bundle: Bundle, on_start: Callable[[Child], None] = lambda _: None) -> Failure | None:
     """Cancelling this kills the child."""
     environment = {"OMP_WAIT_POLICY": "PASSIVE", **os.environ}  # paced steps leave gaps that threads would spin through
     linux.withhold_net_admin()  # the daemon needs it for its listener, but the task's code must not have it
@@ -41,7 +50,7 @@ async def in_process(job: Job, bundle: Bundle, on_start: Callable[[int], None] =
             *command, stdin=asyncio.subprocess.DEVNULL, stdout=verdict, env=environment
         )
         try:
-            on_start(child.pid)
+            on_start(Child(child.pid, verdict.fileno()))
             status = await child.wait()
         finally:
             if child.returncode is None:

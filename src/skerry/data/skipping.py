@@ -4,7 +4,7 @@ import itertools
 import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sized
-from typing import Any, NamedTuple, cast
+from typing import Any, ClassVar, NamedTuple, cast
 
 import numpy as np
 from torch import Tensor
@@ -57,6 +57,8 @@ class Guarded(Dataset[Any]):
     `outside` says which rows of a batch have a target that is not in the user's range.
     """
 
+    on_row: ClassVar[Callable[[], None]] = lambda: None  # how this process shows that its reading is no hang
+
     def __init__(
         self, dataset: Dataset[Any], place: str, collate: Collate | None, takes_gaps: Callable[[Any], bool]
     ) -> None:
@@ -87,6 +89,7 @@ class Guarded(Dataset[Any]):
             return batch if self.last_rows else None
         rows = []
         for index in indexes.tolist():
+            Guarded.on_row()
             try:
                 rows.append((index, self.dataset[index]))
             except Exception as error:
@@ -173,7 +176,9 @@ class GuardedStream(Guarded, IterableDataset[Any]):
                     return
                 row = error = without_locals(raised)
                 self.skipped.add(number, error)
-            yield StreamRow(number % len(self), row)
+            if number < (length := len(self)):  # to read an endless stream to its end is a hang
+                Guarded.on_row()
+            yield StreamRow(number % length, row)
 
     def batches(self, rows: Iterator[StreamRow], size: int) -> Iterator[Any]:
         """One batch, or None, for each `size` of the rows."""

@@ -1,7 +1,7 @@
 """How many of a site's rows can be used. That is its weight, and what hides each row among the others."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import islice
 from statistics import fmean
 from typing import Any
@@ -25,15 +25,16 @@ def counted(data: Data, size: int) -> Iterator[tuple[int, Any]]:
     return ((rows_in(batch) if guard is None else guard.last_rows, batch) for batch in in_order(data, size))
 
 
-def usable_rows(data: Data, *, reads_all: bool = False) -> int:
+def usable_rows(data: Data, *, reads_all: bool = False, was_whole: Callable[[], bool] = lambda: False) -> int:
     """By default all rows are read only if some are known to be bad, or if a sample shows one.
 
-    A stream's first rows say nothing of the others, so it is read up to its stated length, unless that may use it up.
+    A stream's first rows say nothing of the others, so it is read up to its stated length, unless that may use it up,
+    or it `was_whole` at the site's last checkpoint.
     """
     if _guard(data) is None:
         return row_count(data)
     next(shuffled(data, min(TRIED_ROWS, row_count(data)), [0]))
-    reads_all = reads_all or (isinstance(data, GuardedStream) and _begins_anew(data))
+    reads_all = reads_all or (isinstance(data, GuardedStream) and _begins_anew(data) and not was_whole())
     batches = islice(counted(data, TRIED_ROWS), row_count(data) // TRIED_ROWS + 1)
     found = sum(rows for rows, _ in batches) if reads_all or skipped_rows(data).count else 0
     return found if skipped_rows(data).count else row_count(data)

@@ -4,6 +4,8 @@ import importlib.util
 import os
 import signal
 import sys
+import time
+from functools import lru_cache
 
 import msgspec
 
@@ -24,8 +26,11 @@ def main(job: Job, bundle_path: str, parent_pid: int) -> None:
             is_there = task.endswith(".py") or importlib.util.find_spec(task.partition(".")[0])
             verdict.write(msgspec.json.encode(None if is_there else Failure(f"the task {task} is not installed")))
             return
-        from skerry.trainer.jobs import run_job  # imports torch, which takes seconds
+        from skerry.data.skipping import Guarded  # imports torch, which takes seconds
+        from skerry.trainer.jobs import run_job
 
+        touch = lru_cache(1)(lambda second: os.utime(verdict.fileno()))
+        Guarded.on_row = lambda: touch(int(time.monotonic()))
         verdict.write(msgspec.json.encode(run_job(job, Bundle.open(bundle_path), use_gpu=True)))
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     signal.alarm(EXIT_S)  # Python would wait for ever for a thread that the task has left running

@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 from safetensors import SafetensorError
 
+from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
@@ -130,7 +131,11 @@ def _count_rows(task: Task, bundle: Bundle, model: torch.nn.Module) -> int:
 
 
 def _usable_rows(bundle: Bundle, data: Data) -> int:
-    return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists())
+    def was_whole() -> bool:
+        last = Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
+        return last is not None and last.label.weight == row_count(data)
+
+    return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists(), was_whole=was_whole)
 
 
 @contextmanager
