@@ -6,10 +6,11 @@ from collections import Counter
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader, Dataset
+from torch.utils.data import BatchSampler, DataLoader, Dataset
 
 from skerry.errors import BadInput
 from skerry.tasks.undo import random_state, seed_random_state, set_random_state
+from skerry.trainer.aligning.loop_rows import _Without
 from skerry.trainer.feed import Feed, is_plain, rebuilt
 from skerry.trainer.tree import flatten, unflatten
 
@@ -22,7 +23,18 @@ class Augmented(Dataset):
         return index + (torch.rand(()).item() + np.random.rand() + random.random()) / 3
 
 
+def prepared(withholds):
+    from accelerate.data_loader import prepare_data_loader
+
+    loader = DataLoader(Augmented(), 3, shuffle=True)
+    loader = prepare_data_loader(loader, num_processes=1, process_index=0, use_seedable_sampler=True, data_seed=1)
+    others = BatchSampler(_Without(loader.batch_sampler.sampler, {0}, 3), 3, drop_last=False)
+    return rebuilt(loader, batch_sampler=others) if withholds else loader
+
+
 LOADERS = {
+    "seeded by the epoch": lambda: prepared(withholds=False),
+    "seeded by the epoch, with rows withheld": lambda: prepared(withholds=True),
     "global generator": lambda: DataLoader(Augmented(), 3, shuffle=True),
     "own generator": lambda: DataLoader(Augmented(), 3, shuffle=True, generator=torch.Generator().manual_seed(1)),
     "persistent workers": lambda: DataLoader(Augmented(), 3, shuffle=True, num_workers=1, persistent_workers=True),

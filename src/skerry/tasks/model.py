@@ -50,6 +50,8 @@ UNLIKE = (
     "It will not be compared with the parent, and may lose a class that has no rows."
 )
 
+_IF_QUANTISED = "Hold quantised weights as plain integers, or quantise the final model."
+
 log = logging.getLogger(__name__)
 _seeding = threading.Lock()  # the generators that `build_model` may draw on belong to the whole process
 
@@ -161,6 +163,8 @@ def layout_of(model: nn.Module) -> Layout:
     """The layout that the model was converted for, or else its state dict, with each tied tensor once."""
     if (planned := converted_for(model)) is not None:
         return planned
+    for name in (name for name, weight in model.named_parameters() if getattr(weight, "quant_state", None) is not None):
+        raise BadInput(f"The model's {name} is packed by bitsandbytes, and cannot be loaded again. {_IF_QUANTISED}")
     tied: dict[object, tuple[Tensor, list[str]]] = {}
     for name, tensor in model.state_dict(keep_vars=True).items():
         if nn.parameter.is_lazy(tensor):
@@ -169,7 +173,7 @@ def layout_of(model: nn.Module) -> Layout:
         if not is_plain or tensor.dtype not in FLOATS + INTEGERS or tensor.layout != torch.strided:
             raise BadInput(
                 f"The model's {name} cannot be averaged. Keep only dense, real tensors in its state dict. "
-                "Hold quantised weights as plain integers, or quantise the final model."
+                f"{_IF_QUANTISED}"
             )
         memory = (tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype) if tensor.numel() else name
         tied.setdefault(memory, (tensor, []))[1].append(name)

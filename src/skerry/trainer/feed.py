@@ -88,6 +88,7 @@ class Feed:
             yield from self._counted(random.read(self._replay(loader, rows, self._epoch_start)))
         while True:
             self._epoch_start = {**random.state, "loader": [g.get_state() for g in _generators(loader)]}
+            self._epoch_start["epochs"] = [getattr(owner, name) for owner, name in _epoch_counts(loader)]
             self._drawn_in_epoch = 0
             yield from self._counted(random.read(one_epoch(loader, rows)))
             if self._drawn_in_epoch == 0:
@@ -101,6 +102,8 @@ class Feed:
     def _replay(self, loader: Iterable[Batch], rows: float, start: dict[str, Any]) -> Iterator[Batch | Exception]:
         for generator, state in zip(_generators(loader), start["loader"], strict=False):
             generator.set_state(state)
+        for (owner, _), epoch in zip(_epoch_counts(loader), start.get("epochs", ()), strict=False):
+            owner.set_epoch(epoch)
         batches = one_epoch(loader, rows)
         for _ in itertools.islice(batches, self._drawn_in_epoch):
             self.on_replay()
@@ -155,3 +158,12 @@ def _generators(loader: object) -> list[torch.Generator]:
     samplers = getattr(loader, "sampler", None), getattr(getattr(loader, "batch_sampler", None), "sampler", None)
     found = (getattr(owner, "generator", None) for owner in (loader, *samplers))
     return [generator for generator in found if isinstance(generator, torch.Generator)]
+
+
+def _epoch_counts(owner: Any) -> Iterator[tuple[Any, str]]:
+    """Where a loader and its samplers keep what `set_epoch` tells them. Accelerate's seed each order with it."""
+    if hasattr(owner, "set_epoch"):
+        yield from ((owner, name) for name in ("iteration", "epoch") if isinstance(getattr(owner, name, None), int))
+    for name in "sampler", "batch_sampler":
+        if (inner := getattr(owner, name, None)) is not None and inner is not owner:
+            yield from _epoch_counts(inner)

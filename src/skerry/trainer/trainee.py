@@ -32,6 +32,7 @@ from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
 from skerry.trainer.left_out import LeftOut
 from skerry.trainer.loop_size import LoopSize
+from skerry.trainer.mending import Built, settings_of
 from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.overwriting import overwrites
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
@@ -79,6 +80,7 @@ class Trainee:
         self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
+        self._built = Built(self._named_optimizers())
         self._devices = _devices(model)
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
@@ -150,6 +152,7 @@ class Trainee:
         label = replace(label, left_out=self.left_out.rows, own_scores=self.own_scores())
         rest = {
             "optimizer": self._optimizer.state_dict(),
+            "built": self._built.record,
             "mixer": None if at_cutoff else mixer.state_dict(),
             "soundness": self.soundness.scale,
             "feed": feed,
@@ -183,7 +186,7 @@ class Trainee:
             self.recall_readings(rest)
             if self.habits and rest.get("habits"):
                 self.habits.load_state_dict(rest["habits"])
-            self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
+            self._loop_state = {**rest["loop"], "settings": settings_of(self._optimizer)}
 
     def recall_readings(self, rest: Mapping[str, Any]) -> None:
         for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
@@ -197,10 +200,11 @@ class Trainee:
             found = _schedulers_of(optimizer, self._extra.values())
             self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
         self._first_extra = flatten(self._extra_state())  # also refuses now what a checkpoint could not hold
+        self._built.note_schedulers(self._extra)
         if (saved := self._loop_state) is not None:
             self._loop_state = None
             for name in self._extra.keys() & saved["extra"].keys():
-                _restore(self._extra[name], saved["extra"][name])
+                _restore(self._extra[name], self._built.mended_extra(name, saved["extra"][name]))
             _apply(saved["settings"], self._optimizer)
             set_random_state(saved["random"])
 
@@ -219,7 +223,7 @@ class Trainee:
         `others` are optimizers that have stepped the model. Those that no checkpoint holds start afresh.
         """
         optimizers = {*self.optimizers, *others}
-        settings = {optimizer: _settings(optimizer) for optimizer in optimizers}
+        settings = {optimizer: settings_of(optimizer) for optimizer in optimizers}
         self.model.zero_grad()
         for optimizer in optimizers:
             optimizer.state.clear()
@@ -275,6 +279,7 @@ class Trainee:
                 self.mixer.load_state_dict({"tally": rest["mixer"]["tally"]})
             return rest
         try:
+            self._built.mend_optimizers(rest)
             for name, optimizer in self._named_optimizers().items():
                 add_saved_groups(optimizer, self.model, rest.get("groups", {}).get(name, ()))
             _restore(self._optimizer, rest["optimizer"])
@@ -334,10 +339,6 @@ def _saved_states(optimizer: Optimizer, state: Any) -> list[tuple[Tensor, dict[s
             pairs = zip(weights, map(by_number.get, numbers), strict=False)
             return [(weight, saved) for weight, saved in pairs if isinstance(saved, dict) and weight in optimizer.state]
     return []
-
-
-def _settings(optimizer: Optimizer) -> list[dict[str, Any]]:
-    return [{key: value for key, value in group.items() if key != "params"} for group in optimizer.param_groups]
 
 
 def _apply(settings: list[dict[str, Any]], optimizer: Optimizer) -> None:

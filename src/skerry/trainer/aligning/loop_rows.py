@@ -84,13 +84,13 @@ class _Without:
     """A sampler's other indexes. A few come twice to keep the last batch's size, as a lone row fails in BatchNorm."""
 
     def __init__(self, sampler: Iterable[int], left_out: set[int], batch_rows: int) -> None:
-        self.generator = getattr(sampler, "generator", None)  # for checkpoints
-        self._sampler, self._left_out, self._batch_rows = sampler, left_out, batch_rows
+        self.sampler, self.generator = sampler, getattr(sampler, "generator", None)  # which checkpoints look for
+        self._left_out, self._batch_rows = left_out, batch_rows
 
     def __iter__(self) -> Iterator[int]:
         first: list[int] = []
         missing = 0
-        for index in self._sampler:
+        for index in self.sampler:
             if index in self._left_out:
                 missing += 1
                 continue

@@ -1,0 +1,59 @@
+"""A program is stopped, its optimizer or scheduler is mended, and it goes on from its checkpoint."""
+
+from functools import partial
+
+import pytest
+import torch
+from torch.optim import SGD, AdamW
+from torch.optim import lr_scheduler as lr
+
+import skerry
+from skerry.trainer import jobs
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.tree import unflatten
+from tests.trainer import task
+from tests.trainer.lone_site import LoneSite
+from tests.trainer.test_checkpoint_contents import TASK
+
+
+def settings_at(stop_at, site, build, schedule):
+    site.stop_at, model = stop_at, task.build_model()
+    scheduler = schedule(optimizer := build(model.parameters()))
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=100) as run:
+        for features, labels in run.batches([task.rows(0, 100)]):
+            optimizer.zero_grad()
+            torch.nn.functional.cross_entropy(model(features), labels).backward()
+            optimizer.step()
+            scheduler.step()
+    return optimizer.param_groups[0]
+
+
+@pytest.mark.parametrize("first", [AdamW, SGD])
+@pytest.mark.parametrize("schedule", [lambda o: lr.ExponentialLR(o, 0.9), lambda o: lr.LambdaLR(o, lambda at: 0.9**at)])
+def test_a_loops_mended_settings_hold_and_its_schedule_goes_on(tmp_path, monkeypatch, first, schedule):
+    site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
+    settings_at(5, site, partial(first, lr=1e-6, weight_decay=100), schedule)
+    for steps in 10, 15:
+        found = settings_at(steps, site, partial(AdamW, lr=1e-3, weight_decay=0.01), schedule)
+        assert (found["lr"], found["weight_decay"]) == pytest.approx((1e-3 * 0.9**steps, 0.01))
+
+
+def test_a_mended_scheduler_goes_on_from_the_rate_that_it_has_reached(tmp_path, monkeypatch):
+    site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
+    settings_at(5, site, AdamW, partial(lr.ExponentialLR, gamma=0.9))
+    found = settings_at(10, site, AdamW, partial(lr.ExponentialLR, gamma=0.99))
+    assert found["lr"] == pytest.approx(1e-3 * 0.9**5 * 0.99**5)
+
+
+@pytest.mark.parametrize("first", ["AdamW(weights, weight_decay=100)", "SGD(weights, 1e-6, 0.9)"])
+def test_a_tasks_mended_optimizer_holds(tmp_path, monkeypatch, first):
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    built = "import os\ndef build_optimizer(weights):\n    return eval('torch.optim.' + os.environ['OPTIMIZER'])\n"
+    (tmp_path / "task.py").write_text(TASK + built)
+    monkeypatch.setenv("OPTIMIZER", first)
+    site = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=100)
+    for site.stop_at in 5, 10:
+        assert jobs.run_job("train", site.bundle) is None
+        monkeypatch.setenv("OPTIMIZER", "AdamW(weights, weight_decay=0.01)")
+    assert site.last().label.steps == 10
+    assert unflatten(site.last().rest)["optimizer"]["param_groups"][0]["weight_decay"] == 0.01
