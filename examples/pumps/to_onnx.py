@@ -1,4 +1,4 @@
-"""python to_onnx.py run/final.safetensors pumps.onnx"""
+"""python to_onnx.py run/sites/site-0/final.safetensors pumps.onnx"""
 
 import sys
 

@@ -17,7 +17,7 @@ BATCHES = 23
 
 @pytest.fixture
 def run(monkeypatch):
-    run = SimpleNamespace(given=[], manifest=None, left_with=None)
+    run = SimpleNamespace(given=[], manifest=None, left_with=None, steps=0, progress=0, least_steps=BATCHES)
 
     def batches(loader):
         for batch in islice(cycle(loader), BATCHES):
@@ -69,6 +69,12 @@ def test_lightning_steps_on_each_batch_before_it_takes_the_next_for_as_long_as_t
     module = fit(lambda _: taken.append(len(run.given)), **limit)
     assert taken == list(range(1, BATCHES + 1)) and module.validated >= BATCHES // 5
     assert run.options["rows"] == 10 and run.handler == signal.SIG_DFL
+
+
+def test_lightning_adds_up_no_batches_in_the_passes(run):
+    run.progress = 1.0
+    trainer = fit(lambda _: None, max_epochs=1, accumulate_grad_batches=4).trainer
+    assert (trainer.global_step, trainer.accumulate_grad_batches) == (BATCHES, 4)
 
 
 def test_an_error_in_a_step_reaches_the_run(run):

@@ -16,6 +16,7 @@ KINDS = {
     "function": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, max(0, (50 - step) / 45)))],
     "floor": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, 0.1 + 0.9 * max(0, 50 - step) / 45))],
     "cosine to a floor": lambda o: [lr.LambdaLR(o, lambda step: 0.55 + 0.45 * math.cos(math.pi * step / 50))],
+    "restarts": lambda o: [lr.LambdaLR(o, lambda step: (step < 50) * (1 - step % 25 / 25))],
     "one cycle": lambda o: [lr.OneCycleLR(o, 1.0, 50)],
     "chained": lambda o: [lr.ChainedScheduler([lr.LinearLR(o, 0.01, total_iters=5), lr.CosineAnnealingLR(o, 50)])],
     "sequential": lambda o: [lr.SequentialLR(o, [lr.LinearLR(o, 0.01, total_iters=5), lr.PolynomialLR(o, 45)], [5])],
@@ -51,6 +52,15 @@ def plain_rates(build, steps):
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_schedule_with_an_end_is_stretched_over_the_run(kind):
     assert rates_of(KINDS[kind])[4:-1:4] == pytest.approx(plain_rates(KINDS[kind], 49))
+
+
+@pytest.mark.parametrize("length", [750_000, 10**8])
+def test_a_long_function_is_stretched_too(length):
+    def factor(step):
+        return max(0, min(10 * step / length, (1 - step / length) / 0.9))
+
+    expected = [factor(length * update / UPDATES) for update in range(1, UPDATES + 1)]
+    assert rates_of(lambda o: [lr.LambdaLR(o, factor)]) == pytest.approx(expected, abs=1e-3)
 
 
 def test_other_schedules_move_once_an_update_also_side_by_side():

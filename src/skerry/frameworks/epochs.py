@@ -1,5 +1,6 @@
 """A run's batches, cut into the epochs that a framework's trainer expects."""
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
@@ -9,6 +10,8 @@ from torch.utils.data import DataLoader, IterableDataset
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
 from skerry.trainer.run import Run
+
+ENDLESS = 2**31 - 1  # steps or epochs
 
 
 def rows_of(loader: Any) -> int:
@@ -21,13 +24,19 @@ class Epochs(ExitStack):
     """Joins once the first batch is wanted, when the trainer has placed the model and built its optimizers.
 
     It has a length, or Lightning would read one batch ahead, and the run would take each step for that of the next.
+    Before each batch, `go_on` is told how many the whole training will have, and whether it is already over.
     """
 
     def __init__(
-        self, loader: DataLoader[Any], join: Callable[[], AbstractContextManager[Run]], stop: Callable[[], None]
+        self,
+        loader: DataLoader[Any],
+        join: Callable[[], AbstractContextManager[Run]],
+        go_on: Callable[[int, bool], None],
+        stop: Callable[[], None],
     ) -> None:
         super().__init__()
-        self._loader, self._join, self._stop = loader, join, stop
+        self._loader, self._join, self._go_on, self._stop = loader, join, go_on, stop
+        self.sampler, self.batch_sampler = loader.sampler, loader.batch_sampler  # a trainer tells them of each epoch
         self._run: Run | None = None
         self._batches: Iterator[Any] = iter(())
 
@@ -43,6 +52,8 @@ class Epochs(ExitStack):
                 batch = next(self._batches)
             except StopIteration:
                 return self._stop()
+            run = self._run
+            self._go_on(max(run.least_steps, math.floor(run.steps / (run.progress or 1))), run.progress >= 1)
             yield batch
 
     def finish(self) -> Manifest:

@@ -1,19 +1,31 @@
 """Lightning's `Trainer.fit`, as one site of a fleet."""
 
+import math
 import signal
 import threading
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
 from torch import nn
+from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
-from skerry.frameworks.epochs import Epochs, rows_of
+from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of
 from skerry.trainer.joining import join
 from skerry.trainer.run import Run
+from skerry.trainer.schedules import children, length_of
+
+LONGEST_FIT = 1 << 24  # steps; a higher limit stands for none
+MOST_MANUAL_STEPS = 64  # of optimizers, in one batch
+_REFUSED_CALLBACKS = {
+    "StochasticWeightAveraging": "It would overwrite what came from other sites",
+    "LearningRateFinder": "Its trials would count as this site's training",
+    "BatchSizeFinder": "Its trials would count as this site's training",
+}
 
 
 def fit(
@@ -31,21 +43,109 @@ def fit(
     `model` is the part of the module that the task builds, if that is not all of it. `options` go to `skerry.join`.
     The fleet says how long to train, so `max_epochs` and `max_steps` only give schedules their length.
     """
-    options = {"rows": rows_of(loader)} | options
+    options, limits = {"rows": rows_of(loader)} | options, _Limits(trainer)
+    _check_callbacks(trainer)
 
-    def joined() -> AbstractContextManager[Run]:
+    @contextmanager
+    def joined() -> Iterator[Run]:
+        _check_callbacks(trainer)  # the module has added its own by now
         if not trainer.optimizers:
             raise BadInput("configure_optimizers() returned no optimizer, so this site has nothing to train with.")
-        trainer.fit_loop.max_epochs = trainer.fit_loop.epoch_loop.max_steps = -1
-        trainer.fit_loop.min_epochs = trainer.fit_loop.epoch_loop.min_steps = None
+        lengths = limits.fix_schedules()
         if threading.current_thread() is threading.main_thread():
             signal.signal(signal.SIGTERM, signal.SIG_DFL)  # Lightning's handler would leave without a checkpoint
         first, *others = trainer.optimizers
         extra = {f"optimizer {number}": each for number, each in enumerate(others, 2)}
         extra |= {"scaler": scaler} if (scaler := getattr(trainer.precision_plugin, "scaler", None)) else {}
         extra |= options.pop("extra", None) or {}
-        return join(bundle, module if model is None else model, first, extra=extra, **options)
+        with join(bundle, module if model is None else model, first, extra=extra, **options) as run:
+            run.driven_schedules = lengths
+            yield run
 
-    with Epochs(loader, joined, lambda: setattr(trainer, "should_stop", True)) as epochs:
+    with closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
         trainer.fit(module, epochs, validation)
         return epochs.finish()
+
+
+class _Limits:
+    """Keeps the trainer going for as long as the run has batches, and no longer."""
+
+    def __init__(self, trainer: Any) -> None:
+        self._trainer, self._loop = trainer, trainer.fit_loop
+        self._most = trainer.max_epochs, trainer.max_steps
+        self._least = trainer.min_epochs, trainer.min_steps
+        self._accumulated = trainer.accumulate_grad_batches
+        self._is_stated = trainer.max_epochs not in (None, -1) or trainer.max_steps != -1
+
+    def fix_schedules(self) -> dict[LRScheduler, int]:
+        """Binds the schedulers to the limits that they were built for. Returns the lengths of those that have one."""
+        trainer, lengths = self._trainer, {}
+        self._most = trainer.max_epochs, trainer.max_steps  # `fit` has filled in its default
+        for config in trainer.lr_scheduler_configs:
+            if isinstance(scheduler := config.scheduler, LRScheduler) and not _is_a(scheduler, "ReduceLROnPlateau"):
+                for each in scheduler, *children(scheduler):
+                    if functions := getattr(each, "lr_lambdas", None):
+                        functions[:] = map(self._under_own_limits, functions)
+                if length := length_of(scheduler) or self._times_stepped(config):
+                    lengths[scheduler] = length
+        return lengths
+
+    def go_on(self, batches: int, is_over: bool) -> None:
+        """The limits become the run's length, for a module that divides by them, but always stay out of reach."""
+        trainer, (epochs, steps) = self._trainer, self._most
+        ahead = 2 if trainer.lightning_module.automatic_optimization else MOST_MANUAL_STEPS
+        self._set_most(
+            -1 if epochs == -1 else max(trainer.current_epoch + 2, math.ceil(batches / trainer.num_training_batches)),
+            -1 if steps == -1 else max(trainer.global_step + ahead, batches // self._accumulated),
+        )
+        self._loop.epoch_loop.min_steps, trainer.should_stop = ENDLESS, False
+        if is_over:  # Lightning divides a loss by this, and an epoch's end would change which batches share a step
+            trainer.accumulate_grad_batches = 1
+
+    def stop(self) -> None:
+        """The hooks of an epoch's end count on a batch and a validation, and this epoch may have had neither."""
+        self._loop.on_advance_end = self._trainer._logger_connector.epoch_end_reached
+        self._loop.min_epochs = self._loop.epoch_loop.min_steps = None
+        self._trainer.should_stop = True
+
+    def close(self) -> None:
+        vars(self._loop).pop("on_advance_end", None)
+        self._set_most(*self._most)
+        self._loop.min_epochs, self._loop.epoch_loop.min_steps = self._least
+        self._trainer.accumulate_grad_batches = self._accumulated
+
+    def _times_stepped(self, config: Any) -> int | None:
+        """By a plain `fit`, if that is known. Beside a callback that stops it, a limit is no length."""
+        trainer = self._trainer
+        may_stop = any(_is_a(each, "EarlyStopping") or _is_a(each, "Timer") for each in trainer.callbacks)
+        if may_stop or not (self._is_stated and trainer.lightning_module.automatic_optimization):
+            return None
+        times = trainer.estimated_stepping_batches
+        if config.interval == "epoch":
+            times = math.ceil(times / math.ceil(trainer.num_training_batches / trainer.accumulate_grad_batches))
+        return int(times // config.frequency) if times <= LONGEST_FIT else None
+
+    def _under_own_limits(self, function: Callable[[int], float]) -> Callable[[int], float]:
+        def factor(step: int) -> float:
+            now = self._loop.max_epochs, self._loop.max_steps
+            self._set_most(*self._most)
+            try:
+                return function(step)
+            finally:
+                self._set_most(*now)
+
+        return factor
+
+    def _set_most(self, epochs: int | None, steps: int) -> None:
+        self._loop.max_epochs, self._loop.epoch_loop.max_steps = epochs, steps
+
+
+def _check_callbacks(trainer: Any) -> None:
+    for name, why in _REFUSED_CALLBACKS.items():
+        if any(_is_a(each, name) for each in trainer.callbacks):
+            raise BadInput(f"Take {name} out of the trainer's callbacks. {why}.")
+
+
+def _is_a(thing: object, class_name: str) -> bool:
+    """By name, since Lightning comes as two packages."""
+    return any(each.__name__ == class_name for each in type(thing).__mro__)

@@ -1,20 +1,22 @@
 """Hugging Face's `Trainer.train`, as one site of a fleet."""
 
 import math
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 from torch import nn
+from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
-from skerry.frameworks.epochs import Epochs, rows_of
+from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of
 from skerry.trainer.joining import join, opened
 from skerry.trainer.run import Run
+from skerry.trainer.schedules import length_of
 
-ENDLESS = 2**31 - 1  # steps
 _NEEDED = {
     "gradient_accumulation_steps": (1, "The Trainer would read batches ahead, and skerry adds up batches itself"),
     "load_best_model_at_end": (False, "It would overwrite what came from other sites"),
@@ -31,25 +33,42 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
     for name, (value, why) in _NEEDED.items():
         if getattr(arguments, name) != value:
             raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
-    loader, create_scheduler = trainer.get_train_dataloader(), trainer.create_scheduler
+    loader, initial_values = trainer.get_train_dataloader(), trainer.set_initial_training_values
+    planned_steps = opened(bundle).plan.training.steps
+    has_own_scheduler = trainer.lr_scheduler or not trainer.create_scheduler.__module__.startswith("transformers.")
 
     def loss(model: nn.Module, batch: Any) -> Any:
+        _, count = trainer.get_batch_samples(iter([batch]), 1, arguments.device)
+        inputs = trainer._prepare_inputs(dict(batch))  # a copy, since the loss may take the labels out
         with trainer.compute_loss_context_manager():
-            return trainer.compute_loss(model, dict(batch))  # which may take the labels out
+            return trainer.compute_loss(model, inputs, num_items_in_batch=count)
 
-    def joined() -> AbstractContextManager[Run]:
+    @contextmanager
+    def joined() -> Iterator[Run]:
         extra = {"scaler": scaler} if (scaler := trainer.accelerator.scaler) else {}
         extra |= options.pop("extra", None) or {}
-        return join(bundle, trainer.model, trainer.optimizer, extra=extra, **options)
+        with join(bundle, trainer.model, trainer.optimizer, extra=extra, **options) as run:
+            if isinstance(scheduler := trainer.lr_scheduler, LRScheduler):
+                if has_own_scheduler:
+                    run.driven_schedules = {scheduler: length_of(scheduler) or steps}
+                elif not planned_steps:
+                    run.driven_schedules = {scheduler: steps}
+            yield run
+
+    def go_on(batches: int, _: bool) -> None:
+        trainer.state.max_steps = max(batches, trainer.state.global_step + 2)  # it would stop on reaching that
+
+    def with_endless_epochs(*given: Any, **named: Any) -> tuple[Any, ...]:
+        return ENDLESS, *initial_values(*given, **named)[1:]
 
     options = {"rows": rows_of(loader), "loss": loss} | options
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
-    steps = opened(bundle).plan.training.steps or own_steps
+    steps = planned_steps or own_steps
     with (
-        Epochs(loader, joined, lambda: setattr(trainer.control, "should_training_stop", True)) as epochs,
-        patch.object(arguments, "max_steps", ENDLESS),
+        Epochs(loader, joined, go_on, lambda: setattr(trainer.control, "should_training_stop", True)) as epochs,
+        patch.object(arguments, "max_steps", steps),
         patch.object(trainer, "get_train_dataloader", lambda: epochs),
-        patch.object(trainer, "create_scheduler", lambda num_training_steps, **rest: create_scheduler(steps, **rest)),
+        patch.object(trainer, "set_initial_training_values", with_endless_epochs),
     ):
         trainer.train()
         return epochs.finish()

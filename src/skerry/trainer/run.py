@@ -18,6 +18,7 @@ from functools import partial
 from typing import Any
 
 from torch import nn
+from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints
@@ -28,6 +29,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.statistics.scales import MEND_SHARE
+from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
@@ -67,6 +69,8 @@ class Run(Recording):
     def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink, loss: Loss | None = None) -> None:
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
+        self.least_steps = site_updates(bundle.plan, trainee.rows) or 0  # if the site is up throughout
+        self.driven_schedules: dict[LRScheduler, int] = {}  # an adapter knows their lengths
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._optimizers.before_step = trainee.shocks.before_step
         self._bundle, self._link = bundle, link
@@ -125,7 +129,9 @@ class Run(Recording):
         """
         self._begin()
         batches = self._source.batches(loader)
-        schedules = Schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
+        schedules = Schedules(
+            self._trainee.schedulers(()) if self._plan.training.updates else (), self.driven_schedules
+        )
         while self._await_batch():
             began_s = time.monotonic()
             self._trainee.begin_batch()

@@ -6,7 +6,7 @@ run's progress, and any other is stepped once if the loop stepped it at all.
 """
 
 import copy
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from typing import Any
@@ -18,16 +18,21 @@ from skerry.data.nested import leaves
 
 LENGTHS = "total_steps", "T_max", "total_iters"
 LEAST_FALLS = 4  # steps in a row
-LONGEST_FUNCTION = 1 << 18  # steps, within which a LambdaLR's end is looked for
+LONGEST_FUNCTION = 1 << 30  # steps, within which a LambdaLR's end is looked for
+EXACT_STEPS, STRIDE_SHARE = 1 << 18, 1 / 4096  # it is tried at each of the first steps, and then in strides
 
 
 class Schedules:
-    def __init__(self, schedulers: Iterable[LRScheduler]) -> None:
-        """One that follows a metric has no pace to keep."""
-        found = dict.fromkeys(each for scheduler in schedulers for each in (scheduler, *children(scheduler)))
+    def __init__(self, schedulers: Iterable[LRScheduler], driven: Mapping[LRScheduler, int] | None = None) -> None:
+        """One that follows a metric has no pace to keep.
+
+        Those that are `driven` have the given lengths, and follow the run's progress however seldom they are stepped.
+        """
+        self._driven = dict(driven or {})
+        found = dict.fromkeys(each for outer in (*schedulers, *self._driven) for each in (outer, *children(outer)))
         self._all = [each for each in found if not isinstance(each, lr_scheduler.ReduceLROnPlateau)]
         nested = {child for each in self._all for child in children(each)}
-        self._lengths = {each: _length(each) for each in self._all if each not in nested}
+        self._lengths = {each: self._driven.get(each) or length_of(each) for each in self._all if each not in nested}
         optimizers = dict.fromkeys(each.optimizer for each in self._all)
         self._groups = [group for optimizer in optimizers for group in optimizer.param_groups]
         self._owed: set[LRScheduler] = set()
@@ -48,11 +53,10 @@ class Schedules:
             self._owed.update(steps)
             self._undo_only(steps)
         for scheduler, length in self._lengths.items() if ends_update else ():
-            if scheduler in self._owed:
-                self._owed.remove(scheduler)
+            if scheduler in self._owed or scheduler in self._driven:
+                self._owed.discard(scheduler)
                 due = 1 if length is None else min(length - 1, int(progress * length)) - _position(scheduler)
-                for _ in range(int(due)):
-                    scheduler.step()
+                _advance(scheduler, int(due))
 
     @contextmanager
     def still(self) -> Iterator[None]:
@@ -92,15 +96,22 @@ def _position(scheduler: LRScheduler) -> float:
     return getattr(scheduler, "last_epoch", None) or max(map(_position, children(scheduler)), default=0)
 
 
+def _advance(scheduler: LRScheduler, steps: int) -> None:
+    if type(scheduler) is lr_scheduler.LambdaLR and steps > 1:  # its rate depends on its position alone
+        scheduler.last_epoch, steps = scheduler.last_epoch + steps - 1, 1
+    for _ in range(steps):
+        scheduler.step()
+
+
 @lru_cache(64)
-def _length(scheduler: Any) -> int | None:
+def length_of(scheduler: Any) -> int | None:
     """The step at which it ends, unless that is only the end of a warm-up."""
     match scheduler:
         case lr_scheduler.SequentialLR():
-            last = _length(children(scheduler)[-1])
+            last = length_of(children(scheduler)[-1])
             return last and scheduler.state_dict()["_milestones"][-1] + last
         case lr_scheduler.ChainedScheduler():
-            return max(filter(None, map(_length, children(scheduler))), default=None)
+            return max(filter(None, map(length_of, children(scheduler))), default=None)
         case lr_scheduler.LambdaLR():
             return _end_of(scheduler.lr_lambdas[0])
         case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
@@ -113,18 +124,27 @@ def _length(scheduler: Any) -> int | None:
 def _end_of(factor: Callable[[int], float]) -> int | None:
     """Where it reaches zero, or settles on a floor after a gradual fall.
 
-    Not one that only dwindles until it underflows, nor one that drops in stairs or starts again.
+    Not one that only dwindles until it underflows, or drops in stairs. One that starts again must stay at zero.
     """
-    last, falls = 0.0, list[float]()
+    last, falls, has_restarted = 0.0, list[float](), False
     with suppress(ArithmeticError, LookupError, TypeError, ValueError):  # the loop may never get that far
-        for step in range(LONGEST_FUNCTION):
-            if (now := factor(step)) <= 0 < last:
+        for step in _tried_steps():
+            if (now := factor(step)) <= 0 < last and not (has_restarted and factor(step + 1) > 0):
                 return step if last > 1e-15 else None
-            if now >= last and len(falls) > LEAST_FALLS:
-                return step - 1 if falls[-1] > 1e-14 and now - last < max(falls) / 2 else None
+            if now >= last and len(falls) > LEAST_FALLS and not has_restarted:
+                if now - last < max(falls) / 2:
+                    return step - 1 if falls[-1] > 1e-14 else None
+                has_restarted = True
             if now >= last:
                 falls.clear()
             else:
                 falls.append(last - now)
             last = now
     return None
+
+
+def _tried_steps() -> Iterator[int]:
+    yield from range(step := EXACT_STEPS)
+    while step < LONGEST_FUNCTION:
+        yield step
+        step += int(STRIDE_SHARE * step)

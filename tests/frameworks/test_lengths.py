@@ -1,0 +1,153 @@
+"""The real trainers at a lone site, whose run is longer or shorter than they were told."""
+
+from itertools import pairwise
+
+import pytest
+import torch
+from torch.nn.functional import cross_entropy
+from torch.optim import lr_scheduler as lr
+from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
+
+from skerry.errors import BadInput
+from skerry.frameworks import epochs, lightning, transformers
+from skerry.trainer.pace import Pace
+from tests.trainer.lone_site import LoneSite
+
+STEPS = 40
+ROWS = torch.linspace(-1, 1, 32).view(16, 2), torch.arange(16) % 2  # four batches
+TASK = """
+import torch
+
+def build_model():
+    return torch.nn.ModuleDict({"net": torch.nn.Linear(2, 2)})
+
+def site_data(site):
+    return torch.randn(16, 2), torch.arange(16) % 2
+"""
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    (task := tmp_path / "lengths_task.py").write_text(TASK)
+    monkeypatch.setattr(epochs.Epochs, "finish", lambda _: None)
+    monkeypatch.setattr(Pace, "due_s", lambda *_: 0.0)
+    site = LoneSite(tmp_path, monkeypatch, task, steps=STEPS, align=False, least_rows=1)
+    site.cutoff_at = STEPS
+    return site
+
+
+def fit(site, schedule=None, interval="epoch", sampler=None, **options):
+    from lightning import LightningModule, Trainer
+
+    class Module(LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.net, self.rates, self.shares, self.orders = torch.nn.Linear(2, 2), [], [], []
+
+        def training_step(self, batch):
+            self.rates.append(self.optimizers().param_groups[0]["lr"])
+            self.shares.append(max(self.current_epoch / trainer.max_epochs, self.global_step / trainer.max_steps))
+            self.orders.append(batch[0].tolist())
+            return cross_entropy(self.net(batch[0]), batch[1])
+
+        def validation_step(self, batch):
+            self.log("val_loss", 1.0)
+
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters(), 1.0)
+            return [optimizer], [{"scheduler": schedule(optimizer, trainer), "interval": interval}] if schedule else []
+
+    quiet = dict.fromkeys(["logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary"], False)
+    trainer, module, data = Trainer(accelerator="cpu", **quiet, **options), Module(), TensorDataset(*ROWS)
+    lightning.fit(site.bundle, trainer, module, DataLoader(data, 4, sampler=sampler), DataLoader(data, 16))
+    assert trainer.max_steps == options.get("max_steps", -1)
+    return module
+
+
+@pytest.mark.parametrize("length", [4, 400])
+@pytest.mark.parametrize("by", ["epoch", "step"])
+def test_a_decay_that_reads_lightnings_limit_falls_over_the_run(site, by, length):
+    def schedule(optimizer, trainer):
+        return lr.LambdaLR(optimizer, lambda at: max(0, 1 - at / getattr(trainer, f"max_{by}s")))
+
+    module = fit(site, schedule, by, **{f"max_{by}s": length})
+    assert module.rates == pytest.approx([1 - step * length // STEPS / length for step in range(STEPS)], abs=0.003)
+    assert module.shares == pytest.approx([step / STEPS for step in range(STEPS)], abs=0.2)
+
+
+def test_one_cycle_over_lightnings_own_length_spans_the_runs_steps(site):
+    rates = fit(site, lambda o, t: lr.OneCycleLR(o, 1.0, t.estimated_stepping_batches), "step", max_epochs=5).rates
+    assert len(rates) == STEPS and rates.index(max(rates)) == 10 and rates[-1] < 1e-3
+
+
+def test_a_schedule_without_an_end_spans_lightnings_epochs_also_over_a_restart(site):
+    site.stop_at = 15
+    with pytest.raises(SystemExit):
+        fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=4)
+    site.stop_at = float("inf")
+    rates = fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=4).rates
+    assert rates == pytest.approx([0.1 ** (step // 10) for step in range(15, STEPS)])
+
+
+def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):
+    from lightning.pytorch.callbacks import EarlyStopping
+
+    for steps in STEPS, 0:
+        assert len(fit(site, max_epochs=99, callbacks=[EarlyStopping("val_loss", patience=1)]).rates) == steps
+
+
+def test_lightning_tells_the_sampler_of_each_epoch(site):
+    orders = fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders
+    assert all(first != second for first, second in pairwise(orders[::4]))
+
+
+def test_a_callback_that_overwrites_the_weights_is_refused(site):
+    from lightning.pytorch.callbacks import StochasticWeightAveraging
+
+    with pytest.raises(BadInput, match="Take StochasticWeightAveraging out"):
+        fit(site, max_epochs=3, callbacks=[StochasticWeightAveraging(1e-3)])
+
+
+class Net(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.net = torch.nn.Linear(2, 2)
+
+    def forward(self, readings, labels=None):
+        return {"logits": self.net(readings)}
+
+
+def train(site, folder, schedule=None, **settings):
+    from transformers import Trainer, TrainingArguments
+
+    def loss(outputs, labels, num_items_in_batch):
+        return cross_entropy(outputs["logits"], labels, reduction="sum") / num_items_in_batch
+
+    settings = {"logging_steps": 1, "save_strategy": "no", "disable_tqdm": True, "use_cpu": True} | settings
+    optimizer = torch.optim.SGD((model := Net()).parameters(), 1.0)
+    trainer = Trainer(
+        model,
+        TrainingArguments(folder / "trainer", per_device_train_batch_size=4, **settings),
+        train_dataset=[{"readings": readings, "labels": label} for readings, label in zip(*ROWS, strict=True)],
+        compute_loss_func=loss,
+        optimizers=(optimizer, schedule and schedule(optimizer)),
+    )
+    transformers.train(site.bundle, trainer)
+    return model, [each["learning_rate"] for each in trainer.state.log_history[:-1]]
+
+
+def test_the_trainers_loss_gets_its_count_of_items_in_the_passes_too(site, tmp_path, monkeypatch):
+    given, join = {}, transformers.join
+    monkeypatch.setattr(transformers, "join", lambda *all_, **named: given.update(named) or join(*all_, **named))
+    model, _ = train(site, tmp_path)
+    loss = given["loss"](model, batch := {"readings": ROWS[0], "labels": ROWS[1]})
+    assert loss.item() == pytest.approx(cross_entropy(model.net(ROWS[0]), batch["labels"]).item())
+
+
+def test_a_scheduler_that_the_trainer_was_given_spans_the_runs_steps(site, tmp_path):
+    _, rates = train(site, tmp_path, lambda optimizer: lr.OneCycleLR(optimizer, 1.0, 20))
+    assert len(rates) == STEPS and rates.index(max(rates)) == 10 and rates[-1] < 1e-3
+
+
+def test_the_trainers_shares_of_the_steps_are_of_the_runs(site, tmp_path):
+    assert len(train(site, tmp_path, logging_steps=0.25)[1]) == 4
