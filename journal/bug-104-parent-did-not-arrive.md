@@ -12,4 +12,6 @@ The last fix at first swallowed every error. An independent test of it showed a 
 
 **Tests.** `tests/ops/test_shipped_parent.py`, `tests/daemon/test_parent.py` and `tests/ops/test_second_month.py`.
 
+**What stays.** Last month's observer and latecomers still download from aligning's bytes. Holding them to gossip's would cut them off in a run without gossip, and was not tried.
+
 **Cost.** A new site's bundle is one model larger. Where neighbours have no gossip's bytes, as with `method = "none"`, a site that has lost its copy needs the file put back by hand, and `status` says so.

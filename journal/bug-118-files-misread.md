@@ -20,6 +20,6 @@ Leaving out every word in a later column of times failed an earlier test, rightl
 
 Of 72 resaved variants of one log, none was misread or crashed. 34 were refused by name, most for a changed class or a gap.
 
-**What stays.** Row names that are no numbers, beside a last column that is empty in every row, look like a trailing delimiter. A time of day alone as `time` makes `split` hold out each day's end.
+**What stays.** Row names that do not count up, beside a last column that is empty in every row, look like a trailing delimiter. A time of day alone as `time` makes `split` hold out each day's end.
 
 **Cost.** Each site copies its rows once more. A real row whose unread time is empty is now left out, with a note.

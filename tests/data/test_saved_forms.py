@@ -1,6 +1,7 @@
 """A file as a common program saves it gives the clean file's rows, or a refusal whose remedy works."""
 
 import zipfile
+from contextlib import suppress
 from datetime import datetime, timedelta
 from decimal import Decimal
 
@@ -100,3 +101,16 @@ def test_two_columns_are_no_time(tmp_path):
 def test_classes_are_compared_under_another_label_too(classes, differs):
     fleets = Meaning({"feature": ["wind"], "class of fault": ["ok", "gear", "bearing"]})
     assert bool(Meaning({"feature": ["wind"], "class of state": classes.split()}).difference(fleets)) == differs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows look as if they ended in a delimiter")
+def test_row_names_beside_an_empty_last_column_shift_no_column(tmp_path):
+    with suppress(BadInput):
+        assert numbers(read(tmp_path, {"a.csv": [f"{3 * n};5;7;" for n in range(50)]}, "n;y;remark")) == [5] * 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time of day is taken for the whole time")
+def test_a_time_of_day_does_not_mix_up_the_days(tmp_path):
+    lines = [f"{stamp(n, '%H:%M')};{n};0" for n in range(48)]
+    with suppress(BadInput):
+        assert numbers(read(tmp_path, {"a.csv": lines}, time="time", time_format="%H:%M")) == list(range(48))

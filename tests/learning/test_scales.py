@@ -484,3 +484,12 @@ def test_a_smaller_unit_is_found_in_other_weather_too(mean):
 
     play(sites := fleet(*[power(800)] * 3, power(mean, 0.001)), range(10))
     assert [bool(site.mixer.scales.refusal) for site in sites] == [False] * 3 + [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a quiet sensor")
+def test_a_smaller_unit_is_found_in_a_column_whose_mean_is_near_zero():
+    def swing(mean, scale=1):
+        return lambda: (readings()[0], scale * readings(mean, 800)[0][:, :1])
+
+    play(sites := fleet(*[swing(80)] * 3, swing(-80, 0.001)), range(10))
+    assert sites[-1].mixer.scales.refusal

@@ -99,3 +99,12 @@ def test_no_salvage_follows_a_draft_that_the_backup_holds(project, tmp_path, mon
     project.provision()
     salvage(project.out)
     assert project.bundle("north").settings.stuck.plan == stuck.plan.digest
+
+
+def test_the_observers_key_can_be_retired_beside_a_site_of_that_name(project, caplog):
+    (roster := project.folder / "sites.csv").write_text(roster.read_text().replace("north,", "observer,"))
+    project.provision("--replace", "observer")
+    assert "--replace @observer" in caplog.text
+    old = (key := project.observer / "identity/key.pem").read_bytes()
+    project.provision("--replace", "@observer")
+    assert key.read_bytes() != old

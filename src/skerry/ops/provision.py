@@ -347,7 +347,11 @@ def _addresses(fleet: Fleet) -> list[Address]:
 
 def _identity_name(fleet: Fleet, name: str) -> str:
     names = [site.name for site in fleet.sites]
-    return OBSERVER_NAME if name == "observer" and name not in names else names[site_index(name, names, "--replace")]
+    if name == "observer" and name in names:
+        log.warning("That is the site called observer. For the observer's own key, pass --replace %s.", OBSERVER_NAME)
+    elif name in ("observer", OBSERVER_NAME):
+        return OBSERVER_NAME
+    return names[site_index(name, names, "--replace")]
 
 
 def _unit(plan: Plan) -> bytes:
