@@ -10,7 +10,7 @@
 | One excluded site's watts gave an R² of minus millions | All sites' held-out scores were pooled | A site that was excluded or left out marks its score as `uncounted` |
 | One site's mean stood for the fleet's constant | Whoever answered was pooled as the fleet | Half of the weight or less gives "not checked" |
 | Two missed rows of a quiet week failed a perfect model | One fault row was taken to be enough | Under 16 cannot fail a model |
-| The Bayes rule was 33 points behind the baseline | Each figure was the best of another model | A named metric alone counts. Otherwise, if no model of the baseline has all figures, its best model's count |
+| The Bayes rule was 33 points behind the baseline | Each figure was the best of another model | A named metric in points alone counts. Otherwise, if no model of the baseline has all figures, its best model's count |
 
 **Tests.** `tests/verify/test_use.py`, `test_the_rows_of_rotated_logs_keep_their_uses`, `test_the_rows_of_an_excluded_site_are_in_no_pooled_score` and `test_a_parent_without_a_manifest_may_have_trained_on_any_row`.
 

@@ -19,6 +19,7 @@ from skerry.formats.manifest import SEAL_SLOT, Manifest, Seal
 from skerry.formats.messages import Ballot, Memory
 from skerry.formats.series import piece_key
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S
+from skerry.merge.seal.verdict import FORGOTTEN_LOSS
 
 ENOUGH_PASSES = 0.9  # of the planned ones
 ECHO = 4
@@ -88,9 +89,8 @@ class SealChecks:
         calm_s = max(averaged_s, *(each.time_s for each in troubles if each.time_s < self._sealed.time_s), 0)
         allowed_s = ECHO * (calm_s - fleet.cutoff_s) + 3 * max(schedule.duration_s, LEAST_TRAINERS_S)
         taken_s = self._sealed.time_s - calm_s
-        manifest = fleet.finals[0].manifest if fleet.finals else None
-        if manifest and (manifest.absent or manifest.judged_weight < sum(x.weight for x in manifest.contributors)):
-            allowed_s += max(0, fleet.plan.duration_s - calm_s) * (fleet.cutoff_s == fleet.plan.cutoff_s)  # for those
+        if self._may_await_the_deadline():
+            allowed_s = max(allowed_s, fleet.plan.duration_s - calm_s + LEAST_TRAINERS_S)
         require(taken_s <= allowed_s, f"in time: sealed {taken_s:.0f} s after the last fault, not {allowed_s:.0f}")
 
     def is_correction_lost(self) -> bool:
@@ -101,6 +101,17 @@ class SealChecks:
         name = self._sealed.fields["correction"] if self._sealed else name
         disks = [machine.piece_db.values for machine in fleet.running()]
         return name is not None and not all(any(disk.get(key) for disk in disks) for key in _keys(name))
+
+    def _may_await_the_deadline(self) -> bool:
+        """Only with no order to finish, and if the sites that have not judged could outweigh what the others found."""
+        fleet = self._fleet
+        if not fleet.finals or fleet.events("finish_ordered"):
+            return False
+        manifest = fleet.finals[0].manifest
+        weight = sum(entry.weight for entry in manifest.contributors) + sum((manifest.absent or {}).values())
+        loss = fleet.loss(passes_in(self._chunks) if self._chunks else planned_passes(fleet.plan))
+        at_stake = FORGOTTEN_LOSS * (weight - manifest.judged_weight)
+        return manifest.refused is not None or at_stake > abs(1 - loss) * manifest.judged_weight
 
     def _was_judged(self, manifest: Manifest) -> None:
         fleet, total = self._fleet, sum(entry.weight for entry in manifest.contributors)

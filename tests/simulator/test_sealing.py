@@ -229,7 +229,7 @@ def test_lost_trainers_are_awaited_only_if_they_matter_and_only_until_the_deadli
             fleet.record(machine, "FAULT lost trainer")
         assert (sealed_passes(fleet), final(fleet).cut_short) == (sealed, reason)
         patience_s, late_s = fleet.plan.link.patience_s, fleet.events("sealed")[0].time_s - fleet.plan.duration_s
-        assert sealing_s(fleet) < patience_s / 2 if sealed else 0 < late_s < 2 * patience_s
+        assert sealing_s(fleet) < patience_s / 2 if sealed else 0 < late_s < patience_s / 2
 
 
 def test_scores_count_although_their_cell_has_no_majority():

@@ -190,3 +190,11 @@ def test_a_fleet_is_held_only_to_figures_that_some_model_can_reach(chosen, ours,
     plan = SimpleNamespace(training=SimpleNamespace(metric=chosen))
     run = SimpleNamespace(plan=plan, document=lambda name: scored(*ours) if name == SUMMARY_FILE else baseline)
     assert near_baseline(run, SimpleNamespace(model_digest="d")).status == status
+
+
+def test_a_regression_that_names_its_error_is_still_held_to_two_points_of_r2():
+    ours = {"score": {"rmse": 0.93, "r2": 99.97}, "sites": 4, "seed": 0, "model_digest": "d"}
+    best = ours | {"score": {"rmse": 0.65, "r2": 99.98}}
+    plan = SimpleNamespace(training=SimpleNamespace(metric=Metric.named("rmse")))
+    run = SimpleNamespace(plan=plan, document=lambda name: ours if name == SUMMARY_FILE else best)
+    assert near_baseline(run, SimpleNamespace(model_digest="d")).status == "passed"

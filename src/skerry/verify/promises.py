@@ -137,7 +137,7 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
     metrics = [metric for metric in shown(best, run.plan.training.metric) if metric.name in ours]
     if not metrics:
         return unchecked(5, "accuracy", "the task has no held-out rows, or no score")
-    metrics = metrics[:1] if metrics[0] == run.plan.training.metric else metrics
+    metrics = metrics[:1] if metrics[0] == run.plan.training.metric and metrics[0].name in IN_POINTS else metrics
     models = [each.get("score", {}) for each in baseline.get("attempts", ())]
     if models and all(_gaps(metrics, each, best)[1] for each in models) and best.keys() <= models[0].keys():
         best = models[0]  # each figure is another model's, and none of them has all
