@@ -82,7 +82,7 @@ def sums_of(task, data, site=0, metric=None, final=GOOD, is_loop=False, average=
     judging = Judging(SiteInfo(site, 4, "a", "", 0), len(data), training, model, states)
     if not is_loop:
         return judging.by_task(gradients)
-    withheld, shift = Mock(judging=lambda: in_order(data, 32)), MagicMock(adjust=lambda _: None)
+    withheld, shift = Mock(judging=lambda: in_order(data, 32)), MagicMock(adjust=lambda _: None, trouble=None)
     loop = LoopGradients(
         Loop(model, OptimizerWatch(model), task.loss), iter(()), withheld, Schedules([]), shift, Mock()
     )

@@ -77,7 +77,8 @@ def gradients_of(model, watch=None, withheld=(), schedulers=(), errors=None, **l
     loop = Loop(model, watch or OptimizerWatch(model), **loop)
     on_error = pytest.fail if errors is None else errors.append
     withheld = MagicMock(__iter__=lambda _, batches=withheld: iter(batches), judging=withheld.__iter__)
-    return LoopGradients(loop, itertools.cycle(BATCHES), withheld, Schedules(schedulers), MagicMock(), on_error), loop
+    shift = MagicMock(trouble=None)
+    return LoopGradients(loop, itertools.cycle(BATCHES), withheld, Schedules(schedulers), shift, on_error), loop
 
 
 def drive(loop, batches, body, optimizer):
