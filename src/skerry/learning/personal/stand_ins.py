@@ -13,12 +13,14 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from skerry.learning.retention.codes import Place
 from skerry.learning.retention.made_rows import SET_ROWS, make_rows
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Moves, Twin
 
 STEP_ROWS = 24  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
+OUT_OF_RANGE = -60_000.0  # as an index
 TUNING_SETS, CHECKING_SETS = 32, 24
 FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
 MOST_LOST = 0.005  # of the recall of those classes
@@ -33,6 +35,7 @@ class StandIns:
         self._twin, self._real, self._random = twin, real, torch.Generator().manual_seed(seed)
         self._values, self._scales = twin.movable(real), scales
         self._spreads = {key: _spreads(values) for key, values in self._values.items()}
+        self._are_free = {key: self._free_columns(key) for key in self._values}
 
     @property
     def can_check(self) -> bool:
@@ -86,12 +89,25 @@ class StandIns:
     def _output_spreads(self) -> Tensor:
         return _spreads(self._expected)
 
+    def _free_columns(self, key: Place) -> Tensor:
+        """Not those that the model cannot take out of their range, such as a category that it looks up."""
+        values = self._values[key]
+        everywhere = values.new_ones(values.shape[1:][-1:])
+
+        def may_move(columns: Tensor) -> bool:
+            return self._twin.takes(replace(self._real, moves={key: OUT_OF_RANGE * columns.expand_as(values)}))
+
+        if key[0] != "input" or may_move(everywhere):
+            return everywhere
+        lone = torch.eye(everywhere.numel()).to(values)
+        return values.new_tensor(list(map(may_move, lone))).view_as(everywhere)
+
     def _near(self, count: int) -> Inputs:
         rows = self._real[torch.randint(self._real.count, (count,), generator=self._random)]
         sizes, moves = NEAREST * (FURTHEST / NEAREST) ** torch.rand(count, 1, generator=self._random), Moves()
         for key, spreads in self._spreads.items():
             noise = sizes * torch.randn(count, spreads.numel(), generator=self._random)
-            moves[key] = noise.to(spreads).view(count, *spreads.shape) * spreads
+            moves[key] = noise.to(spreads).view(count, *spreads.shape) * spreads * self._are_free[key]
         return replace(rows, moves=moves)
 
     def _far(self, count: int) -> Inputs:
@@ -105,6 +121,7 @@ class StandIns:
                     moves[key] = (means + spreads * torch.randn(values.shape, generator=self._random)).to(
                         values
                     ) - values
+            moves[key] *= self._are_free[key]
         return replace(self._real[chosen], moves=moves) if any(map(torch.any, moves.values())) else self._near(count)
 
 

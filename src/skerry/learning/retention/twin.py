@@ -11,6 +11,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.data.devices import ranges_checked, tolerated
 from skerry.data.nested import leaves, with_leaves
 from skerry.learning.retention.codes import FoundCodes, MovedCodes, Place
 from skerry.tasks.batchnorm import BatchNorm
@@ -73,6 +74,12 @@ class Twin:
         self._real_rows = 0
         args, kwargs = self._moved(rows)
         return self._run(partial(self._parent, *args, **kwargs))
+
+    def takes(self, rows: Inputs) -> bool:
+        with tolerated(), ranges_checked(self._parent), torch.no_grad():
+            self.parent(rows)
+            return True
+        return False
 
     def child(self, rows: Inputs, real_rows: int) -> Any:
         """With the site's weights, which get the gradient. The last rows are real ones."""
