@@ -5,15 +5,26 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn
 
 import skerry
 from skerry.errors import BadInput
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Manifest
-from skerry.tasks.conversion import measure_scales
+from skerry.tasks.conversion import convert, measure_scales
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.model import _described, initial_model, layout_of, restore, state_of
+from skerry.tasks.model import (
+    _described,
+    initial_model,
+    initial_state,
+    layout_of,
+    load_state,
+    restore,
+    state_of,
+    unconverted_model,
+)
+from skerry.tasks.tracing.probe import difference
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
 
@@ -74,7 +85,10 @@ def months(tmp_path):
         manifest = Manifest(run="march", contributors=(), excluded=(), scales=scales, form=form, **blank)
         write_state(path := tmp_path / "march.safetensors", layout, state, manifest)
         restore(model)
-        child = initial_model(april, 1, path)
+        planned, child = layout_of(initial_model(april, 1, path)), unconverted_model(april, 1)
+        state = initial_state(child, planned, path)  # as a site builds it from the plan
+        load_state(convert(child, planned), state)
+        assert difference(child, None, planned.probe) is None
         return SimpleNamespace(inherited=layout_of(child).inherited, parent=model.eval(), child=child.eval())
 
     def is_alike(march, april, read=None, **options):
@@ -167,3 +181,13 @@ def test_a_name_that_has_moved_is_refused(months, april, words):
 )
 def test_a_model_that_is_not_its_parent_is_not_taken_for_it(months, april, words):
     assert words in months.run(months.task(lambda: flat(3)), months.task(**april)).inherited.unlike
+
+
+def test_a_new_class_wins_no_row_from_the_old_ones_and_sites_build_the_planned_model(tmp_path):
+    torch.manual_seed(0)
+    rows, path = (3 * torch.randn(500, 12), torch.arange(500) % 3), tmp_path / "march.safetensors"
+    save_file((parent := flat(3, outputs=2)).state_dict(), path)
+    hooks = SimpleNamespace(__file__="task.py", build_model=lambda: flat(3, outputs=3), site_data=lambda site: rows)
+    child = initial_model(Task("task.py", hooks, False), 1, path)
+    assert child(rows[0]).argmax(1).equal(parent(rows[0]).argmax(1))
+    assert difference(child, None, layout_of(child).probe) is None

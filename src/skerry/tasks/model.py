@@ -37,7 +37,7 @@ from skerry.tasks.overlaps import check_no_overlaps
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
-from skerry.tasks.tracing.probe import difference
+from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales, fold, unfold
 from skerry.tensors.state import State, state_digest
@@ -85,6 +85,10 @@ def initial_model(
     layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
     state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
+    if parent and parent.growth and (probe := layout.probe):  # it was traced before the weights had their places
+        layout = replace(layout, probe=make_probe(model, task.loss, probe.example, probe.integers))
+        release(model)
+        load_state(convert(model, layout), state)
     readings_of(model).has_real_targets = task.targets.real is not None
     return model
 
