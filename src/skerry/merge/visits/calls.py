@@ -76,8 +76,13 @@ class Calls:
         """The least wait for stragglers."""
         return self._leisure * self.prompt_s
 
-    async def fetch(self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0) -> Payloads | None:
-        """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages."""
+    async def fetch(
+        self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0, *, redo_bytes: float = 0
+    ) -> Payloads | None:
+        """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages.
+
+        If going on without the peer would take `redo_bytes` more, it may be away for as long as those take.
+        """
         if self._is_gone(peer):
             return None
         found: list[Payloads | None] = []
@@ -89,7 +94,7 @@ class Calls:
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(STUCK_VISITS * self._visit_s + LEAST_STUCK_S if size_bytes else None):
-                    await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
+                    await (ask() if peer == self._context.me else race(ask(), self._until_given_up(peer, redo_bytes)))
         finally:
             self._asking[peer] -= 1
         return found[0] if found else None
@@ -147,6 +152,15 @@ class Calls:
     def _is_gone(self, peer: int) -> bool:
         lately = now() - GONE_PATIENCES * self._link.patience_s
         return self._gone_at.get(peer, -math.inf) > max(lately, self._peers.heard_at(peer, lately))
+
+    async def _until_given_up(self, peer: int, redo_bytes: float) -> None:
+        while True:
+            await self._until_gone(peer)
+            gone_at, away_s = now(), redo_bytes / self._context.plan.sites[peer].up_bytes_s - self.prompt_s
+            if away_s > 0:
+                await asyncio.sleep(away_s)
+            if self._peers.heard_at(peer, gone_at) <= gone_at:
+                return
 
     async def _until_gone(self, peer: int) -> None:
         """The longer the wait, the rarer the greetings."""

@@ -91,7 +91,8 @@ class States:
             request = Fetch(Wanted.STATES, holder.number, which=tuple(parts), is_urgent=True)
             request = replace(request, awaits_step=holder in stepping)
             async with downloads:
-                found = await self._calls.fetch(holder.site, request, sum(sizes_bytes[part] for part in parts))
+                size_bytes = sum(sizes_bytes[part] for part in parts)
+                found = await self._calls.fetch(holder.site, request, size_bytes, redo_bytes=size_bytes)
             for part, (made_in, state) in zip(parts, map(_DATED.decode, found or ()), strict=False):
                 if made_in < baton.number:  # or this visit's gradients would be applied twice
                     states[part] = state
