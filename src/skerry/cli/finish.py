@@ -41,6 +41,7 @@ def command(bundle_path: Path, quick: bool, anyway: bool, as_json: bool) -> None
         click.echo(f"The merge needs a majority of every cell, so its time is unknown. No answer came from {silent}.")
     elif ordered.quick:
         click.echo(f"The fleet aligns no further, and seals what it has. That takes about {takes}.")
+        click.echo("Any passes that were made need one working trainer to write them. `skerry status` names any wait.")
     elif bundle.plan.align:
         average = format_duration(forecast(bundle.plan).commit_window_s)
         click.echo(f"The merge takes about {takes}. The average exists after {average}, and --quick stops there.")
