@@ -1,8 +1,10 @@
 """No timer, count of tries or single site ends aligning without the passes that were made."""
 
+from functools import partial
+
 import pytest
 
-from simulator import healing
+from simulator import healing, weather
 from simulator.broken import Broken
 from simulator.checks import Checks
 from simulator.desk import StandInDesk
@@ -11,7 +13,7 @@ from simulator.healing import shipped_passes
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps
-from skerry.formats.align import Outcome
+from skerry.formats.align import Outcome, TurnReport
 from skerry.merge.align.stage import Align
 from skerry.merge.visits.course import NO_RESULT
 from tests.simulator.telling import DAY_S, run_to, status, story
@@ -203,6 +205,20 @@ def test_a_site_whose_link_is_planned_to_be_slow_loses_no_step_and_judges():
         checks.safety(harmed=set())
 
 
+def test_the_manifest_names_the_pass_that_a_closing_has_gone_back_to(monkeypatch):
+    monkeypatch.setattr("simulator.aligner.TurnReport", partial(TurnReport, undone=20))
+    with fleet_of(False, 1) as (fleet, _):
+        assert (shipped(fleet), fleet.finals[0].manifest.corrections[0].passes) == (12, 32)
+
+
+@pytest.mark.xfail(strict=True, raises=Broken, reason="the other cells cannot know that it has made passes")
+def test_an_order_keeps_the_first_turn_of_a_cell_that_is_cut_off():
+    with fleet_of(False, 3) as (fleet, trouble):
+        make_passes(fleet, 5)
+        fleet.timeline.after(600, trouble.isolate(fleet.plan.cells[0]))
+        order(fleet, fleet.plan.cells[1][0])
+
+
 def test_every_site_reports_a_retreat_once(monkeypatch):
     def told(desk, steering, original=StandInDesk.told):
         return original(desk, steering)._replace(retreats=int(fleet.annals.most_passes >= 2))
@@ -233,3 +249,17 @@ def test_the_checks_notice_a_wait_without_a_name(monkeypatch, whole, cells):
 @pytest.mark.parametrize("seed", range(8))
 def test_a_fault_that_heals_costs_no_passes(whole, seed):
     assert not healing.run_seed(seed, whole=whole)[0].broken
+
+
+def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step():
+    with fleet_of(True, 2, parts=1) as (fleet, trouble):
+        make_passes(fleet, 4)
+        fleet.run_for(5)
+        fleet.timeline.after(6, trouble.pause(fleet.events("visit_stepped")[-1].site))
+        make_passes(fleet, 6)
+        assert len(fleet.events("visit_stepped")) == 6
+
+
+@pytest.mark.xfail(strict=True, reason="churn makes each visit three times as long as planned, and time runs out")
+def test_churn_leaves_a_short_run_most_of_its_whole_passes():
+    assert not weather.run_seed(94000022, whole=True)[0].broken

@@ -103,6 +103,7 @@ class TurnReport(Struct, frozen=True):
     earlier_out: float | None = None
     is_falling: bool = False  # the loss still fell near the turn's end
     adjusts: bool = False  # every loss is adjusted for its site's mix of classes
+    undone: int = 0  # the closing's passes after the one that found its best weights, which it has gone back to
 
 
 class Course(Struct, frozen=True):
@@ -140,6 +141,7 @@ class Candidate(Struct, frozen=True, array_like=True):
     adjusts: bool = False  # the passes tuned the loss as adjusted for each site's mix of classes
     maker: int | None = None  # a member whose own trainer made these very bytes
     finished_by: bytes = b""  # like `shaped_by`, for the last few passes
+    undone: int = 0  # the last of its `passes`, which did harm and are not in it
 
     @property
     def shapers(self) -> list[int]:

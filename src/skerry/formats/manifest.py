@@ -226,7 +226,7 @@ def final_manifest(
 
     def described(chosen: Candidate, before: float | None = None, after: float | None = None) -> Correction:
         names = tuple(plan.sites[site].name for site in chosen.shapers)
-        return Correction(chosen.digest.hex(), seal.passes, chosen.passes, before, after, names)
+        return Correction(chosen.digest.hex(), seal.passes, chosen.passes - chosen.undone, before, after, names)
 
     losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)
     absent = {site if isinstance(site, str) else plan.sites[site].name: weight for site, weight in seal.absent or ()}

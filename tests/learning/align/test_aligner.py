@@ -186,6 +186,7 @@ def test_passes_that_only_do_harm_are_dropped_and_stop_early():
     fleet = Fleet(classifier(), rows).run()
     assert fleet.is_unchanged()
     assert fleet.report.passes < 0.8 * fleet.plan.closing_passes
+    assert fleet.report.undone == fleet.report.passes - 1
     assert not fleet.report.is_falling
 
 
@@ -220,7 +221,7 @@ def test_one_sites_bad_withheld_row_does_not_veto_the_passes():
 def test_without_withheld_rows_the_last_pass_is_kept():
     fleet = Fleet(classifier()).run(withheld=False)
     assert fleet.worst_accuracy() > 0.95
-    assert fleet.sites[0].report().average_loss is None
+    assert fleet.sites[0].report().average_loss is None and not fleet.report.undone
 
 
 def test_without_withheld_rows_passes_go_through_the_rows_only_a_few_times():

@@ -197,8 +197,9 @@ class SharedModel:
         judge, is_closing = self.judge, self.turn.is_closing
         loss_out = None if judge.loss_in is None else judge.loss_in - (judge.best_gain if is_closing else judge.gain)
         losses, adjusts = (judge.average_loss, judge.loss_in, loss_out), bool(self.notes.adjusts)
+        undone = max(0, self.round - 1 - judge.best_pass) if is_closing and judge.loss_in is not None else 0
         return TurnReport(
-            self.round, self.weight, *losses, judge.earlier[0], judge.earlier[1], judge.is_falling, adjusts
+            self.round, self.weight, *losses, judge.earlier[0], judge.earlier[1], judge.is_falling, adjusts, undone
         )
 
     @contextmanager

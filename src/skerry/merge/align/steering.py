@@ -58,7 +58,7 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     passes = end.passes + (before.model.passes if before.model else 0)
     shaped_by = bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
     model = Candidate(result.correction, turn.number, passes, shaped_by, turn.cells, course.adjusts, result.maker)
-    model = replace(model, finished_by=bitmap(end.finishers))
+    model = replace(model, finished_by=bitmap(end.finishers), undone=result.report.undone)
     best = before.model if course.best_turn != before.course.best_turn else before.best
     return Handover(course, model, result.state, best), trouble
 
