@@ -133,11 +133,11 @@ class Checks:
 
     def _watch_waits(self) -> None:
         """From now on, at growing intervals: a site whose merge has stood still since the last look says why."""
-        fleet = self._fleet
+        fleet, long_s = self._fleet, 2 * self._plan.align.expected_s if self._plan.align else 0
         watch_standstills(fleet, self._faults.append)
 
         def look(gap_s: float, looks: int, before: dict[Incarnation, tuple[int, bool]]) -> None:
-            seen = {}
+            seen, aligning = {}, {}
             for machine in fleet.running():
                 assert machine.incarnation
                 status = machine.incarnation.ask(Site.status)
@@ -148,8 +148,13 @@ class Checks:
                     seen[machine.incarnation] = state = len(machine.piece_db.history), bool(status.waiting)
                     if state == before.get(machine.incarnation) and not status.waiting:
                         self._faults.append(f"waits: {status.site} has been idle for {gap_s:.0f} s, and names no wait")
+                elif status.phase == "aligning" and not machine.incarnation.process.paused:
+                    aligning[machine.incarnation] = len(machine.piece_db.history), bool(status.waiting)
+            is_still = aligning and aligning.items() <= before.items() and gap_s > long_s  # idle sites wait for no one
+            if is_still and not any(names_a_wait for _, names_a_wait in aligning.values()):
+                self._faults.append(f"waits: aligning has stood still for {gap_s:.0f} s, and no site names a wait")
             if looks:
-                fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen)
+                fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen | aligning)
 
         look(self._plan.merge.store_s + self._plan.link.patience_s, WAIT_LOOKS, {})
 

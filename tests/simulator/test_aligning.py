@@ -214,6 +214,7 @@ def test_trainers_that_keep_failing_at_one_pass_are_waited_for_by_name():
         fleet.record(fleet.machines[0], "FAULT failing trainers")
         fleet.run_for(2 * HOUR_S)
         assert "trainers that can go on with the passes" in [each.what for each in status(fleet, 0).waiting]
+        assert fleet.finish(within_s=3 * HOUR_S - fleet.now_s + fleet.plan.align.duration_s)
         assert sealed(fleet).passes >= 0.9 * PASSES
 
 
