@@ -130,6 +130,14 @@ def test_new_targets_and_hidden_units_leave_the_old_targets_alone(months):
     assert months.is_alike(march, april) and months.run(march, april).inherited.outputs == (1, 2)
 
 
+def test_a_random_mask_does_not_make_an_unchanged_model_another(months):
+    def masked():
+        (holder := nn.Module()).register_buffer("mask", torch.rand(4, 3) < 0.7)
+        return Net(lambda x, a, b: b(x * a.mask), holder, flat(3))
+
+    assert months.is_alike(months.task(masked), months.task(masked))
+
+
 def two_towers(width):
     towers = flat(3, outputs=width), flat(3, outputs=4)
     return Net(lambda x, a, b, c: c(torch.cat([a(x), b(x)], 1)), *towers, nn.Linear(width + 4, 1))

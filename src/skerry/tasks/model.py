@@ -150,14 +150,18 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
         log.warning("%s", parent.changes)
     if unlike := layout.inheritance.unlike:
         log.warning(UNLIKE, unlike)
-    return replace(layout, form=_form(task, layout)), state_digest(layout, state), parent.name if parent else None
+    return (
+        replace(layout, form=_form(task, layout, state)),
+        state_digest(layout, state),
+        parent.name if parent else None,
+    )
 
 
-def _form(task: Task, layout: Layout) -> Form:
+def _form(task: Task, layout: Layout, initial: State) -> Form:
     names = next(iter(task.names), None)
     with tolerated(), random_state_kept():  # the next run then says what it could not check
         if inputs := Inputs.of(model := build_seeded(task, 0), layout.probe):
-            load_state(model, made_up_state(state_of(model)))
+            load_state(model, made_up_state(initial))
             shapes = task.shapes or [*map(row_shape, task.names[:1])]
             return Form(names, fingerprint_of(model, inputs.shaped(model, shapes)))
     return Form(names)

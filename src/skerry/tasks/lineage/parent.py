@@ -99,8 +99,7 @@ class Parent:
 
     def made_up_state(self, added: Mapping[str, Added]) -> State:
         """With the weights of its fingerprint in place of its own."""
-        floats = {name: values for name, values in self._loaded.items() if "float" in values.dtype.name}
-        return _placed(made_up_state(floats), made_up_state(self._fresh), added)
+        return _placed(made_up_state(self._loaded), made_up_state(self._fresh), added)
 
 
 def new_columns(layout: Layout, scaling: Scaling) -> tuple[int, ...]:
