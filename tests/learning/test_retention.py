@@ -345,12 +345,22 @@ def test_keeping_goes_on_after_trouble_that_passes(trouble):
     assert len(errors) == 1 and kept.state_dict()["steps"] > 10
 
 
-def test_spikes_whose_gradients_are_clipped_do_not_weaken_the_keeping():
+def spiky_month(sensors):
     model = child_of(convert(parent := copy.deepcopy(parent_of("classes")), layout_of(parent)))
     recipe = Recipe(model, None, pretrained=True)
     for step in range(STEPS):
         features, labels = draw(32, THIS_MONTH)
-        features[:, 0] += 1e5 * (torch.rand(32) < 0.02)
+        features[:, :sensors] += 1e5 * (torch.rand(32, 1) < 0.02)
         readings_of(model).is_far = bool(features.max() > 100)
         recipe.step((features, labels), step / STEPS)
-    assert all(recalls(model)[[1, 3]] > recalls(parent_of("classes"))[[1, 3]] - 5)
+    return model.eval()
+
+
+def test_spikes_whose_gradients_are_clipped_do_not_weaken_the_keeping():
+    assert all(recalls(spiky_month(1))[[1, 3]] > recalls(parent_of("classes"))[[1, 3]] - 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like the fault that is kept")
+def test_healthy_rows_with_such_spikes_raise_no_alarm():
+    model, rows = spiky_month(4), torch.randn(500, 16) + 1e5 * (torch.arange(16) < 4)  # in all of that fault's sensors
+    assert (model(rows).argmax(1) == 0).float().mean() > 0.9
