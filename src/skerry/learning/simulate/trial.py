@@ -31,6 +31,7 @@ from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
 from skerry.planning.planner import LEAST_ROWS, plan_for
 from skerry.planning.request import PlanRequest, Split
+from skerry.planning.visits import LARGER_SIDES
 from skerry.tasks.loading import SiteInfo, Task, fleets_site, load_task
 from skerry.tasks.model import fleets_model, initial_model, layout_of
 from skerry.validation.split import Withholding
@@ -86,7 +87,7 @@ class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     away: Share = 0.0  # of the sites, the last by their numbers. They miss the passes between the next two progresses
     away_from: Share = 0.0
     away_until: Share = 0.0
-    settings: WholeSettings = WholeSettings()  # the planner may choose smaller blocks
+    settings: WholeSettings = WholeSettings(max(LARGER_SIDES))  # the planner may choose smaller blocks
     device: str = ""  # for gradients; by default a GPU, if there is one
 
 
