@@ -1,4 +1,4 @@
-"""Stories that still end badly. docs/known-issues.md lists each."""
+"""Stories that still end badly. The README lists each."""
 
 import pytest
 
