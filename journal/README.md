@@ -172,7 +172,7 @@ These decide nothing, and hold for the commits that they name.
 
 ## Bugs, by mechanism
 
-[Known issues](../docs/known-issues.md) says which are still open. Where a mechanism has been replaced, its bugs show why.
+[Known issues](../README.md#known-issues) says which are still open. Where a mechanism has been replaced, its bugs show why.
 
 ### Reading files
 
@@ -520,19 +520,38 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The seal judged by other evidence than it said](bug-97-other-evidence.md)
 - [The seal threw a gain away for absent sites](bug-98-seal-gives-up.md)
 - [The passes lifted a spectral norm's bound, and rewrote a frozen BatchNorm](bug-99-buffers-in-passes.md)
+- [Bug 100: churn costs whole passes](bug-100-churn-costs-passes.md)
+- [Bug 101: commands deleted a user's files](bug-101-users-files-deleted.md)
+- [Bug 102: `provision` dropped the task, or a setting](bug-102-task-and-settings-dropped.md)
+- [Bug 103: an early `finish` left no model](bug-103-early-finish.md)
+- [Bug 104: the parent did not reach the sites](bug-104-parent-did-not-arrive.md)
 - [A passing or small fault of the disk was final](bug-105-read-errors.md)
 - [`plan` accepted what could not work](bug-106-plans-for-each-site.md)
 - [`fetch --wait` ended without the final model](bug-107-fetch-wait.md)
 - [Rows leaked past `least_rows`](bug-108-rows-that-count.md)
+- [Bug 109: every node crashed on conda-forge's Python](bug-109-conda-python.md)
 - [A retired key locked out its successor or restarted for ever, and an alert fired late](bug-110-retired-keys-and-alerts.md)
 - [Bug 111: a fault that the parent knew was forgotten](bug-111-fault-forgotten.md)
 - [Bug 112: a new sensor or target spoiled the parent](bug-112-parent-misplaced.md)
+- [Bug 113: rows that judge set the classes' weights](bug-113-class-weights.md)
 - [`verify` passed a worse model, and failed good ones](bug-114-115-false-verdicts.md)
+- [Bug 116: sites' readings were misjudged](bug-116-readings-misjudged.md)
+- [Bug 117: sites mixed weights under different scales](bug-117-mixing-across-scales.md)
+- [Bug 118: files were misread in silence, or refused without a remedy](bug-118-files-misread.md)
+- [Schedules did not fit the run, and Lightning's callbacks ended it](bug-119-schedules-under-adapters.md)
+- [The adapters lost their passes or their place, and a mended optimizer was ignored](bug-120-adapters-and-restarts.md)
 - [A loop's model was judged with its noise on](bug-120-loop-judged-with-dropout.md)
+- [A restarted site whose stream was slow was killed as hung, again](bug-121-reading-is-no-hang.md)
+- [Bug 124: a sound site met exploded weights](bug-124-explosion-crept-into-checkpoints.md)
 - [Bug 124: a slow fleet half learned a new class](bug-124-few-passes.md)
 - [Bug 125: two seeds of the simulator](bug-125-two-seeds.md)
+- [Bug 126: passes seemed cut with no reason](bug-126-the-closings-best-pass.md)
 - [A full disk lost a site's training, and froze its status](bug-full-disk-at-the-cutoff.md)
 - [An idle site took kilowatts for flags, and alone decided the seal](bug-idle-site-decides-the-seal.md)
 - [A row's last part was taken for its label](bug-label-not-last.md)
+- [A site with a mended address could only dial out](bug-moved-site.md)
+- [`personalise` failed where the model looks up a category from a column of floats](bug-personalise-moves-a-category.md)
+- [A salvage after a restore found no checkpoint](bug-salvage-of-a-draft.md)
 - [Wrong clocks won by being installed first](bug-wrong-clocks-installed-first.md)
 - [A model file records facts for the next run](facts-in-the-parent.md)
+- [The gap against the model's size (bug 122)](size.md)
