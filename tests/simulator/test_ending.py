@@ -263,3 +263,8 @@ def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step
 @pytest.mark.xfail(strict=True, reason="churn makes each visit three times as long as planned, and time runs out")
 def test_churn_leaves_a_short_run_most_of_its_whole_passes():
     assert not weather.run_seed(94000022, whole=True)[0].broken
+
+
+@pytest.mark.xfail(strict=True, reason="the other cell ends aligning before it is back, and makes up only some")
+def test_a_cell_that_is_skipped_and_comes_back_costs_no_sketched_passes():
+    assert not healing.run_seed(110)[0].broken
