@@ -80,13 +80,13 @@ def test_one_cycle_over_lightnings_own_length_spans_the_runs_steps(site):
     assert len(rates) == STEPS and rates.index(max(rates)) == 10 and rates[-1] < 1e-3
 
 
-def test_a_schedule_without_an_end_spans_lightnings_epochs_also_over_a_restart(site):
-    site.stop_at = 15
+def test_a_schedule_without_an_end_keeps_its_pace_under_a_generous_limit_and_over_a_restart(site):
+    site.stop_at = 16
     with pytest.raises(SystemExit):
-        fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=4)
+        fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=1000)
     site.stop_at = float("inf")
-    rates = fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=4).rates
-    assert rates == pytest.approx([0.1 ** (step // 10) for step in range(15, STEPS)])
+    rates = fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=1000).rates
+    assert rates == pytest.approx([0.1 ** (step // 4) for step in range(16, STEPS)], abs=0, rel=1e-6)
 
 
 def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):

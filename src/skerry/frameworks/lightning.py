@@ -19,7 +19,6 @@ from skerry.trainer.joining import join
 from skerry.trainer.run import Run
 from skerry.trainer.schedules import children, length_of
 
-LONGEST_FIT = 1 << 24  # steps; a higher limit stands for none
 MOST_MANUAL_STEPS = 64  # of optimizers, in one batch
 _REFUSED_CALLBACKS = {
     "StochasticWeightAveraging": "It would overwrite what came from other sites",
@@ -75,7 +74,6 @@ class _Limits:
         self._most = trainer.max_epochs, trainer.max_steps
         self._least = trainer.min_epochs, trainer.min_steps
         self._accumulated = trainer.accumulate_grad_batches
-        self._is_stated = trainer.max_epochs not in (None, -1) or trainer.max_steps != -1
 
     def fix_schedules(self) -> dict[LRScheduler, int]:
         """Binds the schedulers to the limits that they were built for. Returns the lengths of those that have one."""
@@ -86,7 +84,7 @@ class _Limits:
                 for each in scheduler, *children(scheduler):
                     if functions := getattr(each, "lr_lambdas", None):
                         functions[:] = map(self._under_own_limits, functions)
-                if length := length_of(scheduler) or self._times_stepped(config):
+                if length := length_of(scheduler):
                     lengths[scheduler] = length
         return lengths
 
@@ -113,17 +111,6 @@ class _Limits:
         self._set_most(*self._most)
         self._loop.min_epochs, self._loop.epoch_loop.min_steps = self._least
         self._trainer.accumulate_grad_batches = self._accumulated
-
-    def _times_stepped(self, config: Any) -> int | None:
-        """By a plain `fit`, if that is known. Beside a callback that stops it, a limit is no length."""
-        trainer = self._trainer
-        may_stop = any(_is_a(each, "EarlyStopping") or _is_a(each, "Timer") for each in trainer.callbacks)
-        if may_stop or not (self._is_stated and trainer.lightning_module.automatic_optimization):
-            return None
-        times = trainer.estimated_stepping_batches
-        if config.interval == "epoch":
-            times = math.ceil(times / math.ceil(trainer.num_training_batches / trainer.accumulate_grad_batches))
-        return int(times // config.frequency) if times <= LONGEST_FIT else None
 
     def _under_own_limits(self, function: Callable[[int], float]) -> Callable[[int], float]:
         def factor(step: int) -> float:

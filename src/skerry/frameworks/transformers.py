@@ -35,6 +35,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
             raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
     loader, initial_values = trainer.get_train_dataloader(), trainer.set_initial_training_values
     planned_steps = opened(bundle).plan.training.steps
+    ignores_length = arguments.lr_scheduler_type == "inverse_sqrt" and not 0 < arguments.warmup_steps < 1
     has_own_scheduler = trainer.lr_scheduler or not trainer.create_scheduler.__module__.startswith("transformers.")
 
     def loss(model: nn.Module, batch: Any) -> Any:
@@ -50,8 +51,8 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
         with join(bundle, trainer.model, trainer.optimizer, extra=extra, **options) as run:
             if isinstance(scheduler := trainer.lr_scheduler, LRScheduler):
                 if has_own_scheduler:
-                    run.driven_schedules = {scheduler: length_of(scheduler) or steps}
-                elif not planned_steps:
+                    run.driven_schedules = {scheduler: length} if (length := length_of(scheduler)) else {}
+                elif not (planned_steps or ignores_length):
                     run.driven_schedules = {scheduler: steps}
             yield run
 
