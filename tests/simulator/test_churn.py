@@ -74,7 +74,9 @@ def test_turns_that_churn_makes_too_long_are_shortened_and_the_closing_is_not():
         manifest = first_final(fleet, HOUR_S)
         assert manifest.cut_short == CHURN
         assert planned_passes(fleet) / 2 <= passes(manifest) < 0.9 * planned_passes(fleet)
-        assert fleet.events("turn_over")[-1].fields["passes"] >= plan.align.sums.closing_passes
+        ends = sorted((event.fields["number"], event.fields["passes"]) for event in fleet.events("turn_over"))
+        *turns, closing = dict(ends).values()  # by the longest log, since a site that was away has a shorter one
+        assert min(closing, passes(manifest) - sum(turns)) >= plan.align.sums.closing_passes
 
 
 def test_a_stuck_turn_ends_though_some_peer_is_always_coming_back():
