@@ -4,10 +4,12 @@
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| Spikes in 0.5% of a rounded sensor's rows excluded a sound site | The range trimmed 5% of the distinct values, and each spike was one of a few dozen | It also trims by rows. No value counts more often than the eighth most frequent, so a code still cannot set the range | `test_spikes_among_rounded_readings_exclude_no_site` |
+| Spikes in 0.5% of a rounded sensor's rows excluded a sound site | The range trimmed 5% of the distinct values, and each spike was one of a few dozen | It also trims 2% of the rows. No value counts more often than the eighth most frequent, so a code still cannot set the range | `test_spikes_among_rounded_readings_exclude_no_site` |
 | A site in MW among kW trained with the others: R² 67 | Its mean, counted in spreads, had to be within 50% of the fleet's, and that moves with the wind | Within a factor of 4 | `test_a_smaller_unit_is_found_in_other_weather_too` |
 | Classes in another order passed: 32 | The list was known by its column's name | In the fleet's table, classes are compared whatever the column is called. Words that the fleet lacks still stand for those in their places | `test_classes_are_compared_under_another_label_too` |
 
-**What stays.** A sensor with under eight levels gains nothing from the first fix. The second only moves a threshold: without any, an idle turbine's noise would pass for a unit. So a column whose mean is near 0 is still seldom found in a smaller unit.
+Trimming as large a share of the rows as of the values landed first. An independent test of it had `plan` refuse a sound target that is quiet in four rows of five.
+
+**What stays.** Spikes in over 2% of a rounded sensor's rows still pass for usual. A sensor with under eight levels gains nothing from the first fix. The second only moves a threshold: without any, an idle turbine's noise would pass for a unit. So a column whose mean is near 0 is still seldom found in a smaller unit.
 
 **Cost.** The range takes a second sort of the sample.

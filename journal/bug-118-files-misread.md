@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | Every column was one place off | Row names without a heading were taken for a trailing delimiter, by the first row | Any text beyond the headings is refused, and so is a feature or label that then counts the rows |
 | -999.9 was missed as a gap | A decimal's cast, or a widened float32, is not the nearest double | Decimals go by their text, and a code also matches as a float32 |
-| Sums and means were rows | Only a word in the first column was looked for | A rare empty time counts too, and words such as `Min` in a later column of times |
+| Sums and means were rows | Only a word in the first column was looked for | A line with an empty time counts if it adds up the rows before it, as do words such as `Min` in a later column of times |
 | 21.577 was read as 21577 | `decimal` held for files of two locales | Such a folder is refused |
 | Far targets passed as integers: R² -327 | Integers were taken for classes | They are checked if the task's loss has a slope by them |
 | Far targets passed in held-out rows | Only `site_data` was read | `plan` and `doctor` read `site_heldout` too |
@@ -14,12 +14,12 @@
 
 `categories` under the fleet's name for a column were ignored, and a list as `time` ended in a traceback. Both are mended.
 
-Leaving out every word in a later column of times failed an earlier test, rightly: a date of service may be `never`.
+Leaving out every word in a later column of times failed an earlier test, rightly: a date of service may be `never`. Leaving out every rare empty time did land. An independent test of it lost all 45 rows of a fault, which lacked an unread date. Hence the sums.
 
-**Tests.** `tests/data/test_saved_forms.py` and the last two of `tests/tasks/test_targets.py`.
+**Tests.** `tests/data/test_saved_forms.py` and `tests/tasks/test_targets.py`.
 
 Of 72 resaved variants of one log, none was misread or crashed. 34 were refused by name, most for a changed class or a gap.
 
-**What stays.** Row names that do not count up, beside a last column that is empty in every row, look like a trailing delimiter. A time of day alone as `time` makes `split` hold out each day's end.
+**What stays.** A mean with an empty time, and no sum above it, is still a row. Row names that do not count up, beside a last column that is empty in every row, look like a trailing delimiter. A time of day alone as `time` makes `split` hold out each day's end.
 
-**Cost.** Each site copies its rows once more. A real row whose unread time is empty is now left out, with a note.
+**Cost.** Each site copies its rows once more. Two sound forms are now refused: a first feature that counts the rows where rows end in a delimiter, and files of which one has only `1.234` and another only `567,8`.

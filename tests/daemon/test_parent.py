@@ -16,11 +16,11 @@ from skerry.merge.keeping.sender import billed_bytes
 PART_BYTES = 1 << 20
 
 
-def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4, part_bytes=PART_BYTES):
+def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4, part_bytes=PART_BYTES, **link):
     """Which sites have the parent in the end, and what each has left of gossip's bytes."""
     plan = Setting(sites).plan()
-    fast = tuple(replace(site, up_bytes_s=1e9, down_bytes_s=1e9) for site in plan.sites)
-    plan = replace(plan, sites=fast, merge=replace(plan.merge, batch_bytes=part_bytes))
+    linked = tuple(replace(site, **link) for site in plan.sites)
+    plan = replace(plan, sites=linked, merge=replace(plan.merge, batch_bytes=part_bytes))
     content, rooms = Random(0).randbytes(size_bytes), [gossip_bytes] * sites
     paths = [folder / str(index) for index in range(sites)]
     for holder in holders:
@@ -71,7 +71,9 @@ def test_neighbours_that_cannot_spare_a_whole_part_send_the_parent_between_them(
 
 def test_one_holder_that_can_pay_for_one_copy_is_enough_for_five_askers(tmp_path, monkeypatch):
     monkeypatch.setattr("skerry.daemon.parent.FIRST_RETRY_S", 0.01)
-    has_it, rooms = pass_round(tmp_path, 865_000, [0], 1_100_000, sites=6, part_bytes=100_000)
+    has_it, rooms = pass_round(
+        tmp_path, 865_000, [0], 1_100_000, sites=6, part_bytes=100_000, up_bytes_s=1e9, down_bytes_s=1e9
+    )
     assert all(has_it) and min(rooms) >= 0
 
 

@@ -114,3 +114,9 @@ def test_a_time_of_day_does_not_mix_up_the_days(tmp_path):
     lines = [f"{stamp(n, '%H:%M')};{n};0" for n in range(48)]
     with suppress(BadInput):
         assert numbers(read(tmp_path, {"a.csv": lines}, time="time", time_format="%H:%M")) == list(range(48))
+
+
+@pytest.mark.parametrize("first", ["", "T1;"])
+def test_a_row_whose_unread_date_is_blank_is_read(tmp_path, first):
+    lines = [f"{first}{stamp(n) * (n % 25 != 20)};{n % 7};0" for n in range(300)]
+    assert len(read(tmp_path, {"a.csv": lines}, "turbine;" * bool(first) + "synced;n;y")) == 300

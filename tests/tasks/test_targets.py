@@ -219,3 +219,10 @@ def test_whole_numbers_are_checked_if_the_loss_takes_them_for_amounts():
 def test_far_targets_in_a_sites_held_out_rows_are_found():
     task = task_of(rows(800), site_heldout=lambda site: rows(every=1, count=100))
     assert far_heldout(task, SITE, task.site_data(SITE)).far_rows == 97
+
+
+def test_a_rounded_target_that_is_mostly_quiet_is_not_far():
+    x, y = rows(800, count=4000)
+    y = torch.where(x[:, 1:2] > 9.7, 2000 * x[:, 2:].frac(), (y - 800) / 400).round(decimals=1)
+    task = task_of((x, y))
+    assert not far_targets(task, task.site_data(SITE)).far_rows

@@ -19,8 +19,8 @@ DELIMITERS = ",;\t|"
 MOST_UNIT_ROWS = 3
 LEAST_NUMBERED = 16
 MORE_CELLS = (
-    "its rows have more cells than there are headings, as where rows begin with their names or numbers. Give the "
-    'header an empty heading for that column, or name every column with names=["row", ...] and pass skip_lines=.'
+    "its rows have more cells than there are headings, as where rows begin with their names or numbers. Begin the "
+    "header with a delimiter if they do, and else end it with one. Or pass names=[...] and skip_lines=."
 )
 STAMP = r"\d{1,4}[-./ ](\d{1,2}|[A-Za-z]{3,9})[-./ ]\d{1,4}|\d{1,2}:\d\d|(19|20)\d\d[01]\d[0-3]\d"  # how one begins
 _UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."

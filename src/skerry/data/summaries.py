@@ -15,8 +15,6 @@ from skerry.data.options import Options, column_key
 from skerry.errors import BadInput
 
 MOST_FOOT_LINES = 10
-MANY_TIMES = 100  # more than a site has turbines
-RARE_SHARE = 0.1  # if more lines have an empty time, it is not one that each row has
 _SUM = r"((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)"
 _TOTAL = rf"(?i)^\s*{_SUM}([^\pL\d_-]|$)|(^|\s){_SUM}[\s:]*$"  # a word of its own, first or last
 _AVERAGE = r"(?i)(^|\s)(average|mean)[\s:]*$"
@@ -78,6 +76,7 @@ class Summaries:
         inputs = read - set(map(column_key, options.ordering_columns))
         self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in inputs]
         self._averages = averages
+        self._sums, self._largest, self._is_in_sums = np.zeros(2), np.zeros(2), False  # since the last sums
         self._has_plain_numbers = True  # in every row so far
         self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = self._foot = 0
 
@@ -92,6 +91,10 @@ class Summaries:
         is_called = found.copy()
         firsts, cells = table.select([0, self._key]).filter(~found).columns
         found[~found] = self._unlike_rows(firsts, cells, is_time[~found], is_last)
+        if self._is_timed and self._is_unread and self._values:
+            found[~found] = self._blank_sums(
+                table.select([self._key, self._values[0], self._values[-1]]).filter(~found)
+            )
         self._has_plain_numbers &= bool(_match(table.column(self._key).filter(~found), r"^\s*\d+\s*$").all())
         if found.any():
             for values in table.select(self._values).columns:
@@ -102,6 +105,22 @@ class Summaries:
                     'lines may be totals or readings. To read them, name that column with group="...". To leave them '
                     'out, also pass missing="drop" and those names in missing_values=[...], or delete them.'
                 )
+        return found
+
+    def _blank_sums(self, table: Any) -> NDArray[np.bool_]:
+        """A row may lack a date too. So a line without one must add up the rows before it, or follow one that does."""
+        is_blank, values = _match(table.column(0), r"^\s*$"), np.stack([*map(_amounts, table.columns[1:])], 1)
+        found, start = np.zeros(len(values), bool), 0
+        for line in (*np.flatnonzero(is_blank).tolist(), len(values)):
+            self._sums += values[start:line].sum(0)
+            self._largest = np.maximum(self._largest, np.abs(values[start:line]).max(0, initial=0))
+            self._is_in_sums, start = self._is_in_sums and line == start, line
+            if line == len(values):
+                break
+            adds_up = np.isclose(values[line], self._sums, rtol=1e-3) & (np.abs(self._sums) > 4 * self._largest)
+            if adds_up.any() or (self._is_in_sums and found[:line][-MOST_FOOT_LINES:].sum() < MOST_FOOT_LINES):
+                self._sums, self._largest, self._is_in_sums = np.zeros(2), np.zeros(2), True
+                found[line], start = True, line + 1
         return found
 
     def _could_be_rows(self, table: Any, is_called: NDArray[np.bool_], is_last: bool) -> bool:
@@ -128,11 +147,8 @@ class Summaries:
             lengths[0] += self._last_run
             self._last_run = int(lengths[-1])
             self._refuse_many(int(lengths.max()))
-            found |= _are_rare_blanks(cells)
         elif has_times and self._is_unread:  # a later column may hold a date that some turbines lack, as of a service
-            found = _match(cells, _STATISTIC) | (
-                _are_rare_blanks(cells) & (len(cells.unique()) > min(len(cells) / 2, MANY_TIMES))
-            )
+            found = _match(cells, _STATISTIC)
         self._foot = int(has_digit[::-1].argmax()) if has_digit.any() else self._foot + len(cells)
         if is_last and 0 < (foot := self._foot) == self._rows - self._rows_with_digits:
             if has_times and self._is_unread:
@@ -159,10 +175,10 @@ def _are_called(cells: Any, rows_are_averages: bool) -> NDArray[np.bool_]:
     return _match(cells, _TOTAL) | (is_average & ~_match(cells, r"\d") if rows_are_averages else is_average)
 
 
-def _are_rare_blanks(cells: Any) -> NDArray[np.bool_]:
-    runs = np.cumsum(~(is_blank := _match(cells, r"^\s*$")))
-    is_short = np.bincount(runs, is_blank, minlength=1)[runs] <= MOST_FOOT_LINES
-    return np.asarray(is_blank & is_short & (is_blank.sum() <= RARE_SHARE * len(cells)))
+def _amounts(cells: Any) -> NDArray[np.float64]:
+    """With 0 for whatever is no plain number."""
+    cells = pc.replace_substring(pc.utf8_trim_whitespace(cells), ",", ".")
+    return np.array(pc.if_else(_match(cells, r"^-?\d+(\.\d+)?$"), cells, "0").cast(pa.float64()))
 
 
 def _are_gaps(cells: Any) -> NDArray[np.bool_]:

@@ -1,0 +1,23 @@
+"""Which order a plain `finish` gives to a fleet that is aligning."""
+
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.formats.messages import FinishReply
+from tests.ops.projects import skerry_json
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_only_the_runs_first_order_ends_aligning(project, monkeypatch, caplog, is_first):
+    project.provision()
+    cutoff_s, orders = project.bundle("north").plan.cutoff_s * (1 if is_first else 0.5), []
+
+    async def ask(site, request, kind):
+        orders.extend(filter(None, [request.order]))
+        return FinishReply(cutoff_s, cutoff_s + 1, aligning=True)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    assert skerry_json("finish", project.observer)["quick"] == is_first
+    assert {order.quick for order in orders} == {is_first} and "--quick" in caplog.text
