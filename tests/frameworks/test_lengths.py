@@ -75,6 +75,13 @@ def test_a_decay_that_reads_lightnings_limit_falls_over_the_run(site, by, length
     assert module.shares == pytest.approx([step / STEPS for step in range(STEPS)], abs=0.2)
 
 
+def test_a_decay_by_lightnings_own_count_of_steps_falls_over_the_run(site):
+    def schedule(optimizer, trainer):
+        return lr.LambdaLR(optimizer, lambda _: max(0, 1 - trainer.global_step / trainer.estimated_stepping_batches))
+
+    assert fit(site, schedule, "step", max_epochs=1).rates[STEPS // 2] == pytest.approx(0.5)
+
+
 def test_one_cycle_over_lightnings_own_length_spans_the_runs_steps(site):
     rates = fit(site, lambda o, t: lr.OneCycleLR(o, 1.0, t.estimated_stepping_batches), "step", max_epochs=5).rates
     assert len(rates) == STEPS and rates.index(max(rates)) == 10 and rates[-1] < 1e-3

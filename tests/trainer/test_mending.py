@@ -38,6 +38,13 @@ def test_a_loops_mended_settings_hold_and_its_schedule_goes_on(tmp_path, monkeyp
         assert (found["lr"], found["weight_decay"]) == pytest.approx((1e-3 * 0.9**steps, 0.01))
 
 
+def test_a_shortened_cosine_does_not_multiply_the_rate(tmp_path, monkeypatch):
+    site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
+    settings_at(11, site, AdamW, partial(lr.CosineAnnealingLR, T_max=20))
+    assert settings_at(18, site, AdamW, partial(lr.CosineAnnealingLR, T_max=10))["lr"] <= 1e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scheduler keeps its saved settings")
 def test_a_mended_scheduler_goes_on_from_the_rate_that_it_has_reached(tmp_path, monkeypatch):
     site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
     settings_at(5, site, AdamW, partial(lr.ExponentialLR, gamma=0.9))

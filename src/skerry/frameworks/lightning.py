@@ -76,16 +76,15 @@ class _Limits:
         self._accumulated = trainer.accumulate_grad_batches
 
     def fix_schedules(self) -> dict[LRScheduler, int]:
-        """Binds the schedulers to the limits that they were built for. Returns the lengths of those that have one."""
+        """Binds the schedulers that have an end to the limits that they were built for. Returns their lengths."""
         trainer, lengths = self._trainer, {}
         self._most = trainer.max_epochs, trainer.max_steps  # `fit` has filled in its default
         for config in trainer.lr_scheduler_configs:
-            if isinstance(scheduler := config.scheduler, LRScheduler) and not _is_a(scheduler, "ReduceLROnPlateau"):
+            if isinstance(scheduler := config.scheduler, LRScheduler) and (length := length_of(scheduler)):
+                lengths[scheduler] = length
                 for each in scheduler, *children(scheduler):
                     if functions := getattr(each, "lr_lambdas", None):
                         functions[:] = map(self._under_own_limits, functions)
-                if length := length_of(scheduler):
-                    lengths[scheduler] = length
         return lengths
 
     def go_on(self, batches: int, is_over: bool) -> None:

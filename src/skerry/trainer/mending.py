@@ -1,4 +1,4 @@
-"""Lets the settings of an optimizer or a scheduler be mended in mid-run.
+"""Lets the settings of an optimizer be mended in mid-run.
 
 A checkpoint records them twice: as the program built them, and as training has left them. What the next program builds
 differently is a mend, and wins.
@@ -38,10 +38,15 @@ class Built:
     def mended_extra(self, name: str, saved: Any) -> Any:
         if name in self._optimizers or name not in self._earlier.keys() & self.record.keys():
             return saved
-        match state := _merged(saved, self._earlier[name], self.record[name]):
-            case {"last_epoch": position, "total_steps": length} if position >= length:  # OneCycleLR would raise
-                return saved
-        return state
+        return _with_rates(saved, _merged(saved, self._earlier[name], self.record[name]))
+
+
+def _with_rates(saved: dict[str, Any], mended: dict[str, Any]) -> dict[str, Any]:
+    """A schedule keeps its shape: many compute each rate from the last, and another shape can multiply it."""
+    state = saved | {key: mended[key] for key in saved.keys() & {"base_lrs"}}
+    if "_schedulers" in saved:
+        state["_schedulers"] = list(map(_with_rates, saved["_schedulers"], mended["_schedulers"]))
+    return state
 
 
 def settings_of(optimizer: Optimizer) -> list[dict[str, Any]]:
