@@ -78,4 +78,6 @@ def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
         assert fleet.finish(DAY_S)
         manifest = fleet.finals[0].manifest
         assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 1
-        assert set(manifest.corrections[0].shaped_by) == {f"site-{site}" for site in fleet.plan.cells[0]}
+        sent = [{event.site for event in fleet.events("visit_sent") if event.fields["number"] == n} for n in (1, 2)]
+        assert sent[1] and sent[0] <= set(fleet.plan.cells[0]) and len(sent[0]) >= 4  # one may still lack the average
+        assert set(manifest.corrections[0].shaped_by) == {f"site-{site}" for site in sent[0]}
