@@ -8,7 +8,7 @@ import pytest
 
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.visits.closing import Closing
+from skerry.merge.visits.closing import Writer
 from skerry.planning.planner import plan_for
 from tests.planning.test_uneven import with_sites
 from tests.simulator.telling import contributors, story
@@ -48,7 +48,7 @@ def test_a_poor_site_is_not_the_one_to_share_the_result_of_whole_passes():
     with (
         mock.patch("simulator.plans.plan_for", partial(with_a_poor_site, speed=1, count=2, share=0.25)),
         mock.patch.object(Random, "sample", poor_first),
-        mock.patch.object(Closing, "_make", autospec=True, side_effect=Closing._make) as make,
+        mock.patch.object(Writer, "write", autospec=True, side_effect=Writer.write) as make,
         story(10, **setting) as (fleet, _),
     ):
         assert fleet.run_until(lambda: fleet.finals, fleet.plan.duration_s)
