@@ -16,7 +16,7 @@ from skerry.learning.align.judged_rows import JudgedRows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
-from skerry.tasks.counting import hiding_rows
+from skerry.tasks.counting import hiding_rows, share_that_counts
 from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
 from skerry.trainer.loop_size import LoopSize
@@ -192,3 +192,12 @@ def test_a_refused_site_sends_no_snapshot(tmp_path):
     Checkpoints.of(bundle).write(Checkpoint(Label(**label, refused=LoopSize(48).problem), weights, {}))
     with pytest.raises(Refusal, match="least_rows"):
         round_checkpoint(bundle, 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows of all calls are added up")
+def test_a_row_counts_once_however_often_the_loss_calls_the_model():
+    def of_four_views(model, batch):
+        return sum(torch.nn.functional.cross_entropy(model(batch[0] + view), batch[1]) for view in range(4))
+
+    batch = torch.ones(16, 3), torch.tensor([0, 1, *[-100] * 14])
+    assert share_that_counts(batch, torch.nn.Linear(3, 2), of_four_views) == 2 / 16
