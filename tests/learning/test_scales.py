@@ -470,7 +470,9 @@ def test_a_fleet_that_is_told_to_finish_before_any_site_has_a_profile_contribute
 A_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many spikes pass for a real state")
 
 
-@pytest.mark.parametrize(("decimals", "share"), [(1, 0.005), (2, 0.01), pytest.param(1, 0.03, marks=A_STATE)])
+@pytest.mark.parametrize(
+    ("decimals", "share"), [(1, 0.005), (2, 0.01), *(pytest.param(each, 0.03, marks=A_STATE) for each in (1, 2))]
+)
 def test_spikes_among_rounded_readings_exclude_no_site(decimals, share):
     def source(share=0.0):
         x, y = readings(5, 0.5)
