@@ -12,7 +12,7 @@ from msgspec import Struct
 from skerry.formats.plan import Plan
 from skerry.net.frames import Malformed
 
-WIRE_VERSION = 8
+WIRE_VERSION = 9
 _DIGEST_BYTES = 8
 OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
 
