@@ -17,5 +17,7 @@ Each pair of cases holds the same bytes. A [title over `names`](bug-comment-list
 **What it costs.** A farm with stops and no `group`, and one turbine whose overlapping exports revise a reading, each need one more argument. Their tests keep their data and their right values.
 None of the 200 seeded farms gives a wrong count. Over 100 variants of two sample files, as people save and type them, give the same rows or the same refusal as at 0d75ece.
 
-**What is still taken on trust.** Files that share only single times, such as each midnight, hold copies. With `group`, equal events of one date count once unless over a quarter of the dates show differing ones.
+**What is still taken on trust.** Files that share only single times, such as each midnight, hold copies. With `group`, equal readings of one time count once unless over a quarter of the times show differing ones.
+For bare dates, one such date is enough to refuse. The rest has no fix: two equal events and one event that was exported twice are the same bytes, and refusing both would stop every export that includes its midnight.
+Each such row leaves an equal one behind, a note counts them, and `duplicates="keep"` keeps them.
 `data/summaries.py` is unchanged: it still tells totals from rows by their words, and counts what it leaves out in a note.

@@ -20,6 +20,6 @@ Leaving out every word in a later column of times failed an earlier test, rightl
 
 Of 72 resaved variants of one log, none was misread or crashed. 34 were refused by name, most for a changed class or a gap.
 
-**What stays.** A mean with an empty time, and no sum above it, is still a row. Row names that do not count up, beside a last column that is empty in every row, look like a trailing delimiter. A time of day alone as `time` makes `split` hold out each day's end.
+**What stays.** A mean with an empty time, and no sum above it, is still a row. [A second round](bug-118-times-and-row-names.md) took up the rest, and two sound forms that this one had come to refuse.
 
-**Cost.** Each site copies its rows once more. Two sound forms are now refused: a first feature that counts the rows where rows end in a delimiter, and files of which one has only `1.234` and another only `567,8`.
+**Cost.** Each site copies its rows once more.

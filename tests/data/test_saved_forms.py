@@ -1,7 +1,6 @@
 """A file as a common program saves it gives the clean file's rows, or a refusal whose remedy works."""
 
 import zipfile
-from contextlib import suppress
 from datetime import datetime, timedelta
 from decimal import Decimal
 
@@ -103,20 +102,108 @@ def test_classes_are_compared_under_another_label_too(classes, differs):
     assert bool(Meaning({"feature": ["wind"], "class of state": classes.split()}).difference(fleets)) == differs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows look as if they ended in a delimiter")
-def test_row_names_beside_an_empty_last_column_shift_no_column(tmp_path):
-    with suppress(BadInput):
-        assert numbers(read(tmp_path, {"a.csv": [f"{3 * n};5;7;" for n in range(50)]}, "n;y;remark")) == [5] * 50
+@pytest.mark.parametrize("name", [lambda n: 3 * n, lambda n: n % 25, "T{}".format, stamp])
+def test_row_names_beside_an_empty_last_column_shift_no_column(tmp_path, name):
+    files = {"a.csv": [f"{name(n)};1;5;7;" for n in range(50)]}
+    with pytest.raises(BadInput, match="more cells than there are headings"):
+        read(tmp_path, files, "unread;n;y;remark")
+    assert numbers(read(tmp_path, files, ";unread;n;y;remark")) == [5] * 50
+    assert numbers(read(tmp_path, files, "unread;n;y;remark;")) == [1] * 50
+    assert numbers(read(tmp_path, files, "title", names=["unread", "n", "y", "remark"], skip_lines=1)) == [1] * 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time of day is taken for the whole time")
-def test_a_time_of_day_does_not_mix_up_the_days(tmp_path):
-    lines = [f"{stamp(n, '%H:%M')};{n};0" for n in range(48)]
-    with suppress(BadInput):
-        assert numbers(read(tmp_path, {"a.csv": lines}, time="time", time_format="%H:%M")) == list(range(48))
+@pytest.mark.parametrize(
+    ("header", "line"),
+    [("n;x;y", "{0};5;7;"), ("n;y;state", "{0};7;run;"), ("time;n;y;x", "{1};{0};7;5;"), ("x;n;y;z", "{0}.5;{0};7;5;")],
+)
+def test_rows_that_can_only_end_in_a_delimiter_are_read(tmp_path, header, line):
+    files = {"a.csv": [line.format(n, stamp(n)) for n in range(1, 50)]}
+    assert numbers(read(tmp_path, files, header, missing="drop")) == list(range(1, 50))
+
+
+@pytest.mark.parametrize(("form", "hours", "lacking"), [("%H:%M", 1, "date"), ("%d.%m. %H:%M", 170, "year")])
+@pytest.mark.parametrize("a_file", [24, 48])
+def test_a_time_of_day_does_not_mix_up_the_days(tmp_path, form, hours, lacking, a_file):
+    lines = [f"{stamp(hours * n, form)};{n};0" for n in range(48)]
+    for part in lines[:24], lines[23::-1]:
+        assert numbers(read(tmp_path, {"0.csv": part}, time="time", time_format=form)) == list(range(24))
+    files = {f"{at}.csv": lines[at : at + a_file] for at in range(0, 48, a_file)}
+    with pytest.raises(BadInput, match=f"has the {lacking} too"):
+        read(tmp_path, files, time="time", time_format=form)
+
+
+def test_the_year_24_is_no_end_of_a_day(tmp_path):
+    lines = [f"{stamp(n - 2 * 8760, '%d %m %y:%H:%M')};{n};0" for n in range(50)]
+    assert numbers(read(tmp_path, {"a.csv": lines}, time="time", time_format="%d %m %y:%H:%M")) == list(range(50))
+
+
+def test_an_afternoon_counts_whichever_code_the_hour_has(tmp_path):
+    lines = [f"{stamp(n, '%F %I:%M %p')};{n};0" for n in range(50)]
+    assert numbers(read(tmp_path, {"a.csv": lines}, time="time", time_format="%F %H:%M %p")) == list(range(50))
+
+
+@pytest.mark.parametrize("form", ["%d%m%Y", "%m%d%Y", "%d%m%y", "%d%m%Y%H%M"])
+def test_dates_in_digits_that_end_in_their_year_are_not_sorted_as_numbers(tmp_path, form):
+    files = {f"{n}.csv": [f"{stamp(400 * n, form)};{n};0"] for n in range(30)}
+    with pytest.raises(BadInput, match=f'time_format="{form}"'):
+        read(tmp_path, files, time="time")
+    assert numbers(read(tmp_path, files, time="time", time_format=form)) == list(range(30))
+
+
+@pytest.mark.parametrize("form", ["%Y%m%d", "%y%m%d", "%y%m%d%H%M", "%s"])
+def test_numbers_that_sort_as_their_dates_need_no_format(tmp_path, form):
+    lines = [f"{stamp(400 * n, form)};{n};0" for n in range(60)]
+    assert numbers(read(tmp_path, {"a.csv": lines}, time="time")) == list(range(60))
+
+
+@pytest.mark.parametrize("pattern", ["", "**/*.csv"])
+def test_what_spark_has_not_committed_is_not_read(tmp_path, pattern):
+    (tmp_path / "_temporary/0").mkdir(parents=True)
+    for name, number in ("part-0.csv", 1), ("_temporary/0/part-0.csv", 2):
+        (tmp_path / name).write_text(f"n,y\n{number},0\n")
+    rows = read(tmp_path / pattern, {})
+    assert numbers(rows) == [1] and "_temporary" in str(rows.notes)
+
+
+@pytest.mark.parametrize("message", ["hot, stop", "Gear,oil,low", "hot, 95"])
+def test_rows_with_a_comma_in_their_message_are_not_dropped(tmp_path, message):
+    lines = [f"{stamp(n)},{n},0,{message if n % 20 == 7 else 'ok'}" for n in range(100)]
+    with pytest.raises(BadInput, match=r"line 9.*in quotes"):
+        read(tmp_path, {"a.csv": lines}, "time,n,y,message", missing="drop")
+
+
+def test_a_line_that_ran_into_the_next_is_dropped(tmp_path):
+    lines = [f"{stamp(n)},WTG1,{n},0,ok" for n in range(30)]
+    lines[7:9] = [lines[7][:-4] + lines[8]]
+    assert len(read(tmp_path, {"a.csv": lines}, "time,turbine,n,y,message", missing="drop")) == 28
+
+
+def test_thousands_in_one_file_and_fractions_in_another_are_one_locale(tmp_path):
+    files = {"a.csv": [f"0;1.2{n}0;0" for n in range(10)], "b.csv": [f"0;56{n},5;0" for n in range(10)]}
+    assert numbers(read(tmp_path, files, decimal=","))[::10] == [1200, 560.5]
+
+
+def test_missing_values_may_go_by_the_fleets_name(tmp_path):
+    files, options = {"a.csv": ["0;1;0", "2;0;0"]}, {"header": "a;b;y", "missing": "drop"}
+    for name in "wind", "a":
+        assert numbers(read(tmp_path, files, features={"wind": "a"}, missing_values={name: 0}, **options)) == [2]
+
+
+@pytest.mark.parametrize("argument", ["missing_values", "categories"])
+def test_a_name_that_stands_for_two_columns_is_refused(tmp_path, argument):
+    files, options = {"a.csv": ["0;1;0", "1;0;0"]}, {"header": "a;b;y", "features": {"a": "b", "b": "a"}}
+    with pytest.raises(BadInput, match="this site's for another"):
+        read(tmp_path, files, missing="drop", **options, **{argument: {"a": [0, 1]}})
 
 
 @pytest.mark.parametrize("first", ["", "T1;"])
 def test_a_row_whose_unread_date_is_blank_is_read(tmp_path, first):
     lines = [f"{first}{stamp(n) * (n % 25 != 20)};{n % 7};0" for n in range(300)]
     assert len(read(tmp_path, {"a.csv": lines}, "turbine;" * bool(first) + "synced;n;y")) == 300
+
+
+def test_equal_events_of_one_date_are_not_dropped_on_trust(tmp_path):
+    lines = [f"{stamp(24 * day, '%F')};{n};0" for day, n in [*enumerate(range(20)), (3, 3), (5, 99)]]
+    with pytest.raises(BadInput, match='duplicates="keep"'):
+        read(tmp_path, {"a.csv": lines}, time="time", group="<file>")
+    assert len(read(tmp_path, {}, time="time", group="<file>", duplicates="keep")) == 22

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from skerry.data import fields
 from skerry.data.batches import MOST_CLASSES
+from skerry.data.clocks import Clock
 from skerry.data.fields import BadField, Chunk, Column, NotANumber, require
 from skerry.data.files import folder_of
 from skerry.data.options import BY_FILE, BY_FOLDER, Options, column_key
@@ -47,12 +48,13 @@ class Converter:
         self.features = list(options.features or ())
         self.gaps: dict[str, int] = {}  # by column
         self.files: list[Path] = []  # by number
+        self.clock = Clock(options)
         self._groups: dict[tuple[str, int], int] = {}
         self._spellings: dict[str, str] = {}  # the first of each group's name, by its plainest
         self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
         self._nameless_rows = 0
-        self._marks: dict[str, tuple[str, Path]] = {}  # by column: its only mark in the first file that had just one
+        self._marks: dict[str, dict[str, list[tuple[fields.Marked, str, Path]]]] = {}  # by column and mark
         self._kinds_of_time: set[bool] = set()
         self._read: set[str] = set()  # the keys of the columns
 
@@ -156,12 +158,18 @@ class Converter:
         if not (self._options.decimal and chunk.delimiter) or self._rows_done:
             return
         marks = {name: fields.only_mark(chunk[name]) for name in (*self.features, *self._options.labels)}
-        for name, mark in marks.items() if len({*marks.values()} - {None}) == 1 else ():
-            if mark and (first := self._marks.setdefault(name, (mark, chunk.file)))[0] != mark:
-                raise BadInput(
-                    f'{chunk.file}: the numbers of "{name}" have only "{mark}", and those in {first[1].name} only '
-                    f'"{first[0]}". Save all files with one decimal mark, or read each kind with a call of its own.'
-                )
+        found = {name: each for name, each in marks.items() if each}
+        for name, own in found.items() if len({each.mark for each in found.values()}) == 1 else ():
+            seen = self._marks.setdefault(name, {".": [], ",": []})
+            seen[own.mark].append((own, chunk.delimiter, chunk.file))
+            for other, delimiter, file in seen["." if own.mark == "," else ","]:
+                fractions, grouped = (own, other) if own.mark == self._options.decimal else (other, own)
+                is_first = fractions is seen[fractions.mark][0][0]
+                if is_first and not (delimiter == chunk.delimiter and grouped.groups_thousands_beside(fractions)):
+                    raise BadInput(
+                        f'{chunk.file}: the numbers of "{name}" have only "{own.mark}", and those in {file.name} only '
+                        f'"{other.mark}". Save all files with one decimal mark, or read each kind by itself.'
+                    )
 
     def _check_one_turbine(self, chunk: Chunk) -> None:
         """A column tells turbines apart if it is called so, or if a few words take turns in it."""
@@ -234,6 +242,9 @@ class Converter:
         keys = [(name, 0 if options.time else self._files_done) for name in names]  # only times can order files
         numbers = np.array([*(self._groups.setdefault(key, len(self._groups)) for key in keys), np.nan], np.float32)
         order = {"time": time, "group": numbers[np.nan_to_num(places, nan=-1).astype(int)], "position": position}
+        if options.time:
+            with self._column(chunk, options.time, ""):
+                self.clock.follow(time, order["group"], are_numbers=is_number)
         if not options.time:  # so only this shows where a row was left out
             nameless = self._nameless_rows + np.cumsum(np.isnan(places))
             self._nameless_rows = int(nameless[-1])

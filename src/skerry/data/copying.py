@@ -31,7 +31,7 @@ from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
 COPY_VERSION = 6
-RULES_VERSION = 5  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
+RULES_VERSION = 6  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time
@@ -148,6 +148,7 @@ def _records(chunks: Iterable[Chunk], converter: Converter, options: Options) ->
             shapes = records.dtype["features"].shape, first["features"].shape
             raise BadInput(f"{chunk.file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
         yield chunk.file, records
+    converter.clock.check(converter.files)
 
 
 def _without_copies(

@@ -19,7 +19,16 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from skerry.data.fields import BOOLEANS, Chunk
-from skerry.data.header import MORE_CELLS, STAMP, Header, find_header, lists_another_order, moves_a_name, split_rows
+from skerry.data.header import (
+    MORE_CELLS,
+    STAMP,
+    Header,
+    find_header,
+    has_split_text,
+    lists_another_order,
+    moves_a_name,
+    split_rows,
+)
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.summaries import MOST_FOOT_LINES, Averages, Summaries
 from skerry.errors import BadInput
@@ -29,6 +38,7 @@ MOST_HEAD_LINES = 1000
 _LEFT_OUT = "\x1a"  # stands for a line that is no row, and so keeps its place
 _CUT_LETTER = "\ufffd"
 _OPEN_QUOTE = 'a quote is left open, or text follows it. Close it, or write it as ""'
+_SPLIT_TEXT = "A text seems to have the delimiter in it. Put such texts in quotes, or use another delimiter"
 _EMPTY_ROW = re.compile(r"\n[ \0\x1a]*[\t,;|][ \t,;|\0\x1a]*(?=\n)")
 _BLANK_LINE = re.compile(r"\n[ \0\x1a]+(?=\n)")
 _COMMENT = re.compile(r"\n#(?!N/A|[A-Z/0]+[!?])[^\n]*")  # a spreadsheet's errors are cells
@@ -242,6 +252,11 @@ class _Body:
             ),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(places, pa.string()), check_utf8=False),
         )
+        for row in misfits:  # such as every row with an alarm's message, which must not pass for damaged lines
+            cells = re.sub(r'"[^"]*"', "", row.text).split(self._header.delimiter)
+            if has_split_text(cells, len(places)):
+                problem = f"Expected {len(places)} columns, got {row.actual_columns}. {_SPLIT_TEXT}"
+                raise self._fault(block, ("\n" + block).find(f"\n{row.text}\n"), problem)
         is_rare = len(misfits) <= 1 + table.num_rows // 10
         if misfits and not (self._options.missing and is_rare):
             advice = 'Mend it, or pass missing="drop"' if is_rare else "Many rows are like it. Check the delimiter"

@@ -7,10 +7,11 @@ import re
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Self, TypeAlias
+from statistics import median
+from typing import Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -181,10 +182,26 @@ def doubtful_point(columns: Sequence[Any]) -> tuple[int, int] | bool:
     return next(((place, row) for place, row in enumerate(rows) if row >= 0), False)
 
 
-def only_mark(column: Any) -> str | None:
-    """The one mark that a column's numbers have, if many have it. It may group thousands, or be the decimal one."""
+class Marked(NamedTuple):
+    """Numbers that all have one mark, which may group thousands or be the decimal one."""
+
+    mark: str
+    size: float  # their median, if it is the decimal one
+    digits: int  # the most that follow it
+
+    def groups_thousands_beside(self, fractions: Self) -> bool:
+        """Whether they have other digits than those fractions, and would be much smaller as fractions."""
+        return self.digits == 3 != fractions.digits and fractions.size > 3 * self.size
+
+
+def only_mark(column: Any) -> Marked | None:
+    """If many of a column's numbers have one mark, and none has the other."""
     counts = {mark: pc.sum(pc.match_substring(column, mark), min_count=0).as_py() for mark in ".,"}
-    return max(counts, key=counts.__getitem__) if not min(counts.values()) and max(counts.values()) >= 8 else None
+    if min(counts.values()) or max(counts.values()) < 8:
+        return None
+    cells = column.filter(pc.match_substring(column, mark := max(counts, key=counts.__getitem__)))[:1000].to_pylist()
+    parts = [found.groups() for cell in cells if (found := re.search(r"(\d*)[.,](\d+)", cell))] or [("0", "0")]
+    return Marked(mark, median(float(".".join(each)) for each in parts), max(len(each[1]) for each in parts))
 
 
 def positions(column: Column, known: Sequence[str], problem: str, options: Options) -> NDArray[np.float64]:
@@ -225,8 +242,12 @@ def seconds(given: Column, options: Options) -> tuple[NDArray[np.float64], bool]
         column = pa.array(numbers(column, options).astype(np.float64))
     elif not pa.types.is_temporal(column.type):
         words = _present(pc.utf8_trim_whitespace(column.cast(pa.string())), options)
-        ends_day = _numpy(pc.match_substring_regex(words, _DAYS_END).fill_null(False))
-        column = _times(pc.replace_substring_regex(words, _DAYS_END, r"\100\2") if ends_day.any() else words, options)
+        if options.time_format:
+            column = _stated_times(words, options.time_format)
+        else:
+            ends_day = _numpy(pc.match_substring_regex(words, _DAYS_END).fill_null(False))
+            words = pc.replace_substring_regex(words, _DAYS_END, r"\100\2") if ends_day.any() else words
+            column = _times(words, options)
     if pa.types.is_temporal(column.type):
         require([not pa.types.is_time(column.type)], "is a time of day. Name a column that has the date too")
         kind = pa.duration("us") if pa.types.is_duration(column.type) else pa.timestamp("us")
@@ -237,15 +258,24 @@ def seconds(given: Column, options: Options) -> tuple[NDArray[np.float64], bool]
     return _numpy(column), True
 
 
+def _stated_times(words: Any, stated: str) -> Any:
+    form = re.sub("%.", lambda code: _SHORTHANDS.get(code[0], code[0]), stated)
+    half_days = form.replace("%H", "%I") if "%p" in form else form  # beside %H, strptime ignores a PM
+    midnight = re.sub(r"(?<=%[dmYybB])[ ,T]+%[HI](\W*%[MSfp])+$", "", form)  # a spreadsheet leaves that time off
+
+    def parse(word: str) -> datetime | None:
+        if found := parsed_time(word, half_days) or parsed_time(word, form) or parsed_time(word, midnight):
+            return found
+        found = parsed_time(re.sub(_DAYS_END, r"\g<1>00\2", word), form)
+        return found and found + timedelta(days=1)
+
+    distinct = words.dictionary_encode()  # pyarrow is quicker, but takes 26 for a year and 31 February for a day
+    times = pa.array(map(parse, distinct.dictionary.to_pylist()), pa.timestamp("us")).take(distinct.indices)
+    require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{stated}". Change that')
+    return times
+
+
 def _times(words: Any, options: Options) -> Any:
-    if stated := options.time_format:
-        form = re.sub("%.", lambda code: _SHORTHANDS.get(code[0], code[0]), stated)
-        distinct = words.dictionary_encode()  # pyarrow is quicker, but takes 26 for a year and 31 February for a day
-        midnight = re.sub(r"(?<=%[dmYybB])[ ,T]+%[HI](\W*%[MSfp])+$", "", form)  # a spreadsheet leaves that time off
-        parsed = (_strptime(word, form) or _strptime(word, midnight) for word in distinct.dictionary.to_pylist())
-        times = pa.array(parsed, pa.timestamp("us")).take(distinct.indices)
-        require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{stated}". Change that')
-        return times
     kinds = (pa.timestamp("ns"), pa.timestamp("ns", "UTC"))
     for kind in kinds:
         with suppress(pa.ArrowInvalid):
@@ -259,7 +289,7 @@ def _times(words: Any, options: Options) -> Any:
     raise BadField(row, f"is not an ISO 8601 time. Say how it is written, as in {_likely_formats(str(words[row]))}")
 
 
-def _strptime(word: str, time_format: str) -> datetime | None:
+def parsed_time(word: str, time_format: str) -> datetime | None:
     try:
         if time_format == "%s":
             return datetime.fromtimestamp(int(word), UTC)
@@ -274,7 +304,7 @@ def _compact_format(stamps: NDArray[np.float64]) -> str | None:
     for year, fewest, opening in (("%Y", 1, "19|20"), ("%y", 100, "")):
         for form in (year + end for end in _COMPACT_ENDS if len(words) >= fewest):
             digits = len(form) + 2 * (year == "%Y")
-            if all(len(word) == digits and re.match(opening, word) and _strptime(word, form) for word in words):
+            if all(len(word) == digits and re.match(opening, word) and parsed_time(word, form) for word in words):
                 return form
     return None
 

@@ -12,6 +12,7 @@ from skerry.errors import BadInput, raise_if_of_disk
 
 BACKUP = re.compile(r"#?(.+?)(~|#|\.~\d+~|[._-](?:bak\d*|bkp|backup|orig|save|te?mp|part|partial|crdownload))", re.I)
 HIDDEN, _HIDDEN_NOTE = (".", "~$"), "hidden files and folders, not read"
+UNCOMMITTED, _UNCOMMITTED_NOTE = "_temporary", "folders that a Spark or Hadoop job has not committed, not read"
 SYSTEM_FILES = ("_success", "_metadata", "_common_metadata", "thumbs.db", "desktop.ini", "__macosx", "lost+found")
 
 
@@ -77,6 +78,8 @@ def _matches(path: Path, pattern: tuple[str, ...], notes: Notes) -> Iterator[Pat
             continue
         if entry.name.startswith(HIDDEN) and not part.startswith(HIDDEN):
             notes.add(_HIDDEN_NOTE, file=entry)
+        elif entry.name == UNCOMMITTED:
+            notes.add(_UNCOMMITTED_NOTE, file=entry)
         else:
             yield from _matches(entry, pattern if part == "**" else rest, notes)
 
@@ -93,6 +96,8 @@ def _files_in(path: Path, notes: Notes) -> Iterator[Path]:
     for entry in sorted(path.iterdir()):
         if entry.name.startswith(HIDDEN):
             notes.add(_HIDDEN_NOTE, file=entry)
+        elif entry.name == UNCOMMITTED:
+            notes.add(_UNCOMMITTED_NOTE, file=entry)
         else:
             yield from _files_in(entry, notes)
 

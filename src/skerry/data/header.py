@@ -17,15 +17,15 @@ from skerry.fleet.units import list_names
 
 DELIMITERS = ",;\t|"
 MOST_UNIT_ROWS = 3
-LEAST_NUMBERED = 16
 MORE_CELLS = (
-    "its rows have more cells than there are headings, as where rows begin with their names or numbers. Begin the "
-    "header with a delimiter if they do, and else end it with one. Or pass names=[...] and skip_lines=."
+    "its rows have more cells than there are headings. If the first cell has its heading, end the header with a "
+    "delimiter. If it is a row's name without one, begin the header with one. Or pass names=[...] and skip_lines=."
 )
 STAMP = r"\d{1,4}[-./ ](\d{1,2}|[A-Za-z]{3,9})[-./ ]\d{1,4}|\d{1,2}:\d\d|(19|20)\d\d[01]\d[0-3]\d"  # how one begins
 _UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."
 _NUMBER_LIKE = re.compile(r"[-+]?[.,]?\d(?!/)")  # 1/min is a unit
 _NUMBER = re.compile(r"[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?")
+_OF_TIMES = re.compile(r"time|date|stamp|zeit|datum|fecha|hora|heure|tijd|utc|day|^(t|ts|dt|tid|dat[ao])$")
 
 Line = tuple[int, list[str]]  # the number of a row's last line, and its cells
 
@@ -91,17 +91,43 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
             names = names[:-1]
         if not any(first[len(names) :]):  # rows that end in a delimiter
             spare_cells = max(0, len(first) - len(names))
-    if spare_cells and next(_read_cells(["0"], names, options), None) and _count_up(below[len(under) :]):
+    if spare_cells and not options.names and _may_have_names([row for _, row in below[len(under) :]], names, options):
         raise BadInput(f"{shown}: {MORE_CELLS}")
     return Header(header.delimiter, names + [""] * spare_cells, under[-1][0] if under else header.lines, spare_cells)
 
 
-def _count_up(rows: list[Line]) -> bool:
-    """Whether the first cells number the rows."""
-    firsts = [cells[0] for _, cells in rows]
-    return len(firsts) >= LEAST_NUMBERED and any(
-        firsts == [str(n + start) for n in range(len(rows))] for start in (0, 1)
-    )
+def _may_have_names(rows: list[list[str]], names: list[str], options: Options) -> bool:
+    """Whether rows that seem to end in a delimiter may as well have names, and an empty last column."""
+    complete = [*options.labels, *options.ordering_columns, *(() if options.missing else options.features or names)]
+    rows = [cells for cells in rows if len(cells) > len(names)]
+    if column_key(names[-1]) in map(column_key, complete) or not _are_names([cells[0] for cells in rows], names[0]):
+        return False
+    gaps = _gaps(options)
+    shifted = (_read_cells(cells[1:], names, options) for cells in rows)
+    return 2 * sum(all(cell in gaps or _fits(cell, words) for cell, words in each) for each in shifted) > len(rows)
+
+
+def _are_names(cells: list[str], heading: str) -> bool:
+    """They count up, or hardly repeat. Fractions are readings, and times under a heading for times are in place."""
+    if re.match(rf"{STAMP}|\d{{10}}", cells[0]) and _OF_TIMES.search(column_key(heading)):
+        return False
+    if any(re.fullmatch(r"[-+]?\d*[.,]\d+([eE][-+]?\d+)?", cell) for cell in cells):
+        return False
+    counted = sum(one.isdecimal() and other == str(int(one) + 1) for one, other in itertools.pairwise(cells))
+    return max(counted, len(set(cells))) > 0.9 * len(cells)
+
+
+def _fits(cell: str, words: list[str] | None) -> bool:
+    return cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
+
+
+def has_split_text(cells: list[str], width: int) -> bool:
+    """Whether a row's surplus cells may be the pieces of a text that has the delimiter in it."""
+    is_padded = all(cell.startswith(" ") for cell in cells[1:])
+    is_word = [bool(re.search(r"[^\W\d]{2}", cell)) and not re.match(STAMP, cell.strip()) for cell in cells]
+    goes_on = [word or (cell.startswith(" ") and not is_padded) for word, cell in zip(is_word, cells, strict=True)]
+    surplus = len(cells) - width
+    return surplus > 0 and any(is_word[at] and all(goes_on[at + 1 : at + 1 + surplus]) for at in range(width))
 
 
 def moves_a_name(cells: list[str], names: list[str]) -> bool:
@@ -167,11 +193,7 @@ def _is_reading(cells: list[str], names: list[str], options: Options) -> bool:
     if cells[0].startswith("# "):
         return False
     read = list(_read_cells(cells, names, options))
-    values = [
-        cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
-        for cell, words in read
-        if cell not in ("", "-", "1")
-    ]
+    values = [_fits(cell, words) for cell, words in read if cell not in ("", "-", "1")]
     only_gaps = {cell for cell, _ in read} <= {"1", *_gaps(options)} and not set(cells) <= {"", "-"}
     return any(values) or only_gaps or any(re.match(STAMP, cell) for cell in cells)
 
@@ -183,11 +205,7 @@ def _could_be_row(cells: list[str], names: list[str], first: list[str] | None, o
         return False
     stamps = [re.match(STAMP, own) for own, usual in zip(cells, first or (), strict=False) if re.match(STAMP, usual)]
     gaps = _gaps(options) - ({""} if not stamps and _is_padded_title(cells, names, options) else set())
-    fits = [
-        cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
-        for cell, words in _read_cells(cells, names, options)
-        if cell not in gaps
-    ]
+    fits = [_fits(cell, words) for cell, words in _read_cells(cells, names, options) if cell not in gaps]
     return bool(fits) and all(fits) and all(stamps)
 
 

@@ -5,6 +5,7 @@ turbines in a stop read alike, and so do events of one date. So a source that ha
 that its key is none, unless `duplicates` says what they are:
 
 - With `group`: a file repeats a reading, and over a quarter of the keys have differing readings within a file.
+  Where times are bare dates, one such key is enough.
 - Without it the files must be plainly one series. None may repeat a reading while any holds differing ones of one
   time, they must agree wherever they overlap, and the copies may not all be one value or name different turbines.
 """
@@ -34,6 +35,7 @@ class Repeats:
         self._slots = self._mixed_slots = 0  # all, and those with differing readings
         self._copying_file: int | None = None  # the first that holds any copy
         self._file_repeats = self._files_disagree = self._names_differ = self._copies_follow = False
+        self._has_clock = False  # some time is no bare date
         self._copied: set[bytes] = set()  # enough of the copies to tell whether all are one value
 
     def without_copies(self, parts: Iterable[Records]) -> Iterator[Records]:
@@ -66,7 +68,7 @@ class Repeats:
     def _doubt(self) -> str | None:
         if self._names_differ:
             return "a column names different turbines for them"
-        allowed = MOST_CLASHING_SHARE * self._slots if self._options.group else 0
+        allowed = MOST_CLASHING_SHARE * self._slots if self._options.group and self._has_clock else 0
         if self._file_repeats and self._mixed_slots > allowed:
             return "differing readings share a time too"
         if self._options.group:
@@ -76,6 +78,7 @@ class Repeats:
         return "all of them are alike, as in a stop" if self._copies_follow and len(self._copied) == 1 else None
 
     def _thin(self, records: Records) -> Records:
+        self._has_clock = self._has_clock or bool((records["time"] % 86_400).any())
         whole = np.flatnonzero(~has_gap(records, ["features", "label"]))  # the others are left out for their gaps
         keys: Numbers = np.cumsum(_opens_key(records), dtype=np.int64)[whole]
         is_shared = np.bincount(keys)[keys] > 1

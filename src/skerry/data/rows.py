@@ -12,7 +12,7 @@ import logging
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -85,20 +85,18 @@ def read_rows(
         cache: the folder for the copy, which is made again when the files change. By default ~/.cache/skerry.
     """
     by_column = missing_values if isinstance(missing_values, Mapping) else {}
-    renamed = features.items() if isinstance(features, Mapping) else ()
+    renamed = features if isinstance(features, Mapping) else {}
     try:
-        words = {column_key(name): _listed(each) or [] for name, each in (categories or {}).items()}
-        own = {column_key(str(name)): column_key(str(column)) for name, column in renamed}
         options = Options(
             label=label if isinstance(label, str) else _listed(label),
             features=_listed(features.values() if isinstance(features, Mapping) else features),
             classes=_listed(classes),
-            categories={name if name in own.values() else own.get(name, name): each for name, each in words.items()},
+            categories=_by_own_column("categories", categories or {}, renamed),
             regression=regression,
             dtype=np.dtype(dtype).name,
             missing=missing,
             missing_values=[] if by_column else _listed(missing_values) or [],
-            missing_by_column={column_key(name): _listed(gaps) or [] for name, gaps in by_column.items()},
+            missing_by_column=_by_own_column("missing_values", by_column, renamed),
             window=None if window is None else range(window).stop,
             time=time,
             time_format=time_format,
@@ -135,6 +133,21 @@ def _listed(names: Iterable[object] | str | float | None) -> list[str] | None:
     if isinstance(names, set | frozenset):
         raise ValueError("a set has another order at each site; pass a list")
     return [str(names)] if isinstance(names, str | int | float) else [str(name) for name in names]
+
+
+def _by_own_column(argument: str, given: Mapping[str, Any], renamed: Mapping[str, str]) -> dict[str, list[str]]:
+    """`given` may go by the fleet's names, or by this site's."""
+    lists = {column_key(name): _listed(each) or [] for name, each in given.items()}
+    own = {column_key(str(name)): column_key(str(column)) for name, column in renamed.items()}
+    as_fleets = {own.get(name, name): each for name, each in lists.items()}
+    as_sites = {name if name in own.values() else own.get(name, name): each for name, each in lists.items()}
+    only_fleets, only_sites = lists.keys() & (own.keys() - own.values()), lists.keys() & ({*own.values()} - own.keys())
+    if as_fleets != as_sites and bool(only_fleets) == bool(only_sites):
+        raise ValueError(
+            f"a name in {argument} is the fleet's for one column and this site's for another; in features={{...}}, "
+            "give the fleet names that no file has for another column"
+        )
+    return as_fleets if only_fleets else as_sites
 
 
 def _check(options: Options) -> None:
