@@ -263,7 +263,7 @@ def test_the_weights_of_peers_follow_them_into_a_salvage_and_a_spare_gets_none(p
     with (west := project.bundle("west")).occupy():
         gossiped = asyncio.run(FolderLearner(west, None, unheard).gossiped(1.0))
     met = {peer: each.weight(gossiped.age) for peer, each in gossiped.met.items()}
-    names = dict(enumerate(site.name for site in west.plan.sites)) | gossiped.names
+    names = {index: site.name for index, site in (dict(enumerate(west.plan.sites)) | gossiped.gone).items()}
     assert {names[peer]: weight for peer, weight in met.items()} == {"hill": 10, "north": 11, "east": 12, "south": 13}
 
 

@@ -3,8 +3,9 @@
 import pytest
 
 from simulator.orders import give_order
-from simulator.stand_ins import StandInLearner
+from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import weights_in
+from skerry.formats.plan import SitePlan
 from skerry.formats.traces import Meeting
 from skerry.merge.learner import Gossiped, NothingToContribute
 from skerry.merge.seal.verdict import UNCOVERED
@@ -148,7 +149,8 @@ def test_sites_that_a_salvage_went_without_are_no_region_of_their_own(monkeypatc
 
 @pytest.mark.parametrize("loss", [0.7, 1.1])
 def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, loss):
-    gossiped = Gossiped(met_at(1, {5: 500}), 1, {5: "north", 6: "never ran"})
+    gone = {5: SitePlan("north", "", 1, 1, 1), 6: SitePlan("never ran", "", 1, 1, 1)}
+    gossiped = Gossiped(met_at(1, {5: 500}), 1, gone)
     weights = weights_in(sealed_without_site_0(monkeypatch, lambda site: gossiped, loss=loss))
     assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
 
@@ -165,6 +167,21 @@ def test_a_site_that_only_gossiped_in_a_run_that_did_not_align_is_named_as_unjud
         monkeypatch, inherited={int(name[5:]): each for name, each in weights_in(last).items()}
     )
     assert manifest.cut_short == UNCOVERED and manifest.scorecard.unjudged.sites == ("site-0",)
+
+
+@pytest.mark.parametrize(("regions", "ships"), [("nnnnn", False), ("abcde", True)])
+def test_a_salvage_does_not_take_a_lost_region_for_scattered_sites(monkeypatch, regions, ships):
+    async def gossiped(self, share):
+        gone = {site: SitePlan(f"gone-{site}", each, 1, 1, 1) for site, each in enumerate(regions, 20)}
+        return Gossiped(met_at(1, dict.fromkeys(gone, sum(map(weight_of, range(20))) // 20)), 1, gone)
+
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
+    with aligning(20, cell_size=20, linger_s=600) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.75
+        trouble.crash(0)  # so that the sites look up whom they have met, as a salvage's always do
+        contributors(fleet)
+    manifest = fleet.finals[1].manifest
+    assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
 def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch):

@@ -4,12 +4,14 @@ import pytest
 import torch
 
 import skerry
+from skerry.formats.class_means import decode_means
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
+from skerry.learning.own_points import most_points
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.jobs import run_job
-from skerry.trainer.own_score import OwnScore, most_points
+from skerry.trainer.own_score import OwnScore
 from skerry.trainer.scoring import site_info
 from tests.trainer.lone_site import LoneSite
 
@@ -80,3 +82,9 @@ def test_an_old_score_says_nothing_of_a_model_that_has_learned_much_since(tmp_pa
 @pytest.mark.parametrize(("name", "points"), [(None, 92), ("accuracy", 92), ("balanced_accuracy", 51)])
 def test_the_score_is_the_plans_and_allows_for_chance(name, points):
     assert round(most_points(Tally("classes", [[900, 0], [900, 100]]), 1000, name and Metric.named(name))) == points
+
+
+def test_a_checkpoint_has_the_means_of_the_classes_that_have_trained(tmp_path, monkeypatch):
+    site = lone_site(tmp_path, monkeypatch)
+    assert not run_job("train", site.bundle)
+    assert sorted(decode_means(site.last().label.class_means)) == [0, 1, 2, 3]

@@ -63,6 +63,7 @@ class Label(Struct, frozen=True, kw_only=True):
     classes: bytes = b""  # their shares of the rows that have trained
     left_out: int = 0  # rows whose targets are outside `target_range`
     own_scores: OwnScores | None = None
+    class_means: bytes = b""
     version: int = CHECKPOINT_VERSION
 
 

@@ -15,6 +15,7 @@ from skerry.fleet.bundle import PLAN_FILE, Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.migration import read_plan
+from skerry.formats.plan import SitePlan
 from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
@@ -86,15 +87,15 @@ class FolderLearner:
 
     async def gossiped(self, share: float) -> Gossiped:
         stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
-        names = dict(enumerate(await self._left_out(), sites))
+        gone = dict(enumerate(await self._left_out(), sites))
         with suppress(OSError):
             last = await asyncio.to_thread(self._read_last, gives_up=True)
             if last := last or await patiently_in_thread(lambda: self._read_last(gives_up=False)):
                 label, share = last.label, min(share, last.label.progress or 1)
                 met = {peer: Meeting(round(each / share**2), share) for peer, each in label.met.items()} | label.peers
                 met = {stuck.index_now(peer, sites): each for peer, each in met.items()} if stuck else met
-                return Gossiped(met, share if label.age is None else label.age, names)
-        return Gossiped(names=names)
+                return Gossiped(met, share if label.age is None else label.age, gone)
+        return Gossiped(gone=gone)
 
     async def inherited(self) -> dict[int, int]:
         listed = dict[str, int]()
@@ -102,17 +103,17 @@ class FolderLearner:
             path = await patiently_in_thread(self._bundle.readable_parent)
             if manifest := await patiently_in_thread(lambda: read_manifest(path)) if path else None:
                 listed = weights_in(manifest)
-        names = [site.name for site in self._bundle.plan.sites] + await self._left_out()
+        names = [site.name for site in (*self._bundle.plan.sites, *await self._left_out())]
         weights = {index: listed.pop(name) for index, name in enumerate(names) if name in listed}
         return weights | ({RETIRED: sum(listed.values())} if listed else {})
 
-    async def _left_out(self) -> list[str]:
+    async def _left_out(self) -> list[SitePlan]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""
         stuck, folder = self._bundle.settings.stuck, self._bundle.salvaged_state_dir
         with suppress(OSError, BadInput):
             if stuck and folder:
                 plan = await patiently_in_thread(lambda: read_plan(folder / PLAN_FILE))
-                return [plan.sites[index].name for index in stuck.gone if plan.digest == stuck.plan]
+                return [plan.sites[index] for index in stuck.gone if plan.digest == stuck.plan]
         return []
 
     async def _last_checkpoint(self) -> Checkpoint | None:
@@ -189,6 +190,7 @@ class FolderLearner:
             label.classes,
             label.left_out,
             label.own_scores,
+            label.class_means,
         )
 
 

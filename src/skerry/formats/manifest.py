@@ -50,6 +50,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
     left_out: int = 0
     own_scores: OwnScores | None = None
+    class_means: bytes = b""  # see `formats.class_means`
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):

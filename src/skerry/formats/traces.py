@@ -26,12 +26,13 @@ class Meeting(Struct, frozen=True, array_like=True):
 class Trace(Struct, frozen=True, array_like=True, omit_defaults=True):
     inherited: int = 0  # its weight in the model that the run started from, scaled to this run's
     met: Meeting | None = None
-    name: str = ""  # only of a site that a salvage goes without
+    name: str = ""  # these two only of a site that a salvage goes without
+    region: str = ""
 
     def __or__(self, other: "Trace") -> "Trace":
         """The most that either of two sites knows."""
         met = max(filter(None, (self.met, other.met)), key=lambda each: (each.weight(), each.rows), default=None)
-        return Trace(max(self.inherited, other.inherited), met, self.name or other.name)
+        return Trace(max(self.inherited, other.inherited), met, self.name or other.name, self.region or other.region)
 
 
 class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.plan import SitePlan
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.formats.withheld import Withheld
 from skerry.merge.desk import Desk
@@ -30,6 +31,7 @@ class Trained:
     classes: bytes = b""  # their shares of its rows
     left_out: int = 0  # rows whose targets are outside `target_range`
     own_scores: OwnScores | None = None
+    class_means: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ class Gossiped:
 
     met: dict[int, Meeting] = field(default_factory=dict)
     age: float | None = None  # of the site's own model
-    names: dict[int, str] = field(default_factory=dict)  # of the sites that a salvage goes without
+    gone: dict[int, SitePlan] = field(default_factory=dict)  # the sites that a salvage goes without
 
 
 class NothingToContribute(Exception):

@@ -73,6 +73,7 @@ class Intake:
                     self._check_loop(sample)
             rows = batch if self._is_loop or isinstance(batch, Exception) else batch[1]
             self._trainee.classes.see(rows, has_flags=self._objective.kind == "flags")
+            self._trainee.class_means.see(rows)
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield batch
 

@@ -5,48 +5,26 @@ A private copy of the model is scored, so the user's model, its hooks and whatev
 
 import math
 import time
-from collections.abc import Iterable
 from contextlib import suppress
-from functools import cached_property, reduce
-from itertools import islice
-from operator import add
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import IterableDataset, Subset
 
-from skerry.data.batches import Data, in_order, row_count
-from skerry.data.nested import rows_in
+from skerry.data.batches import Data
 from skerry.fleet.bundle import Bundle
-from skerry.formats.score import Metric
-from skerry.formats.tally import CLEARLY, Tally
 from skerry.formats.traces import OwnScores
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.tasks.counting import are_known
+from skerry.learning.own_points import own_batches, own_points
 from skerry.tasks.loading import Task
 from skerry.tasks.model import load_tensors, tensors_of
-from skerry.tasks.scoring import BATCH_ROWS, evaluating, predictions, tally_of
+from skerry.tasks.scoring import evaluating
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.initial import site_task
 from skerry.trainer.private_model import private_model
 from skerry.trainer.scoring import SPOTCHECK_SHARE, SPOTCHECKS, site_info
-
-MOST_ROWS = 1024
-
-
-def most_points(tally: Tally, rows: int, chosen: Metric | None) -> float:
-    """The accuracy or the balanced one, or the higher if the plan names neither, with two standard errors added."""
-    right, labels = np.array(tally.sums)
-    shares = labels[labels > 0] / labels.sum()
-    recalls, counts = right[labels > 0] / labels[labels > 0], rows * shares
-    overall, unsure = (rows * shares @ recalls + 2) / (rows + 4), (counts * recalls + 2) / (counts + 4)
-    bounds = {
-        "accuracy": shares @ recalls + CLEARLY * math.sqrt(overall * (1 - overall) / rows),
-        "balanced_accuracy": recalls.mean() + CLEARLY * math.sqrt((unsure * (1 - unsure) / counts).sum()) / len(counts),
-    }
-    return 100 * float(bounds.get(chosen.name if chosen else "", max(bounds.values())))
 
 
 class OwnScore:
@@ -95,20 +73,9 @@ class OwnScore:
 
     @cached_property
     def _batches(self) -> list[list[Any]]:
-        found = ([] if data is None else list(_spread(data)) for data in self._rows)
-        return [each if self._bundle.plan.training.hides(sum(map(rows_in, each))) else [] for each in found]
+        return [own_batches(data, self._bundle.plan.training) for data in self._rows]
 
     def _points(self, model: nn.Module, batches: list[Any]) -> float:
         with evaluating(model), torch.autocast("cpu", enabled=False):
             objective = self._task.objective(model, next(each for each in reversed(self._rows) if each is not None))
-            guesses = predictions(objective, model, batches) if objective.kind == "classes" else []
-        if not self._bundle.plan.training.hides(sum(int(are_known(each.targets).any(1).sum()) for each in guesses)):
-            return 100.0
-        tally = reduce(add, (tally_of("classes", *each[:3]) for each in guesses))
-        return most_points(tally, sum(map(rows_in, batches)), self._bundle.plan.training.metric)
-
-
-def _spread(data: Data) -> Iterable[Any]:
-    if (count := row_count(data)) > MOST_ROWS and not isinstance(data, IterableDataset):
-        data = Subset(data, [place * count // MOST_ROWS for place in range(MOST_ROWS)])
-    return islice(in_order(data, BATCH_ROWS), MOST_ROWS // BATCH_ROWS)
+            return own_points(objective, model, batches, self._bundle.plan.training)

@@ -14,11 +14,13 @@ from torch.optim.lr_scheduler import LRScheduler
 from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
+from skerry.formats.class_means import affordable_classes
 from skerry.formats.plan import Plan
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.shocks import Shocks
+from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
@@ -77,6 +79,7 @@ class Trainee:
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
         self.size, self.classes = LoopSize(plan.training.least_rows), ClassCounter()
+        self.class_means = ClassMeans(plan.training.least_rows, _recorded_classes(plan))
         self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
@@ -150,6 +153,7 @@ class Trainee:
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         label = replace(label, left_out=self.left_out.rows, own_scores=self.own_scores())
+        label = replace(label, class_means=self.class_means.encoded(mixer.scales.of_batches, self.rows))
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "built": self._built.record,
@@ -299,7 +303,7 @@ class Trainee:
     def _readings(self) -> list[Stateful]:
         """What has been learned of the data and the loss, which no rollback undoes."""
         scalers = (each for each in scalers_of(self.model) if isinstance(each, OutputScaler))
-        return [self.left_out, *scalers, self.classes, self.shocks]
+        return [self.left_out, *scalers, self.classes, self.shocks, self.class_means]
 
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}
@@ -309,6 +313,10 @@ def _is_quorum(topology: Topology, site: int, peers: Collection[int]) -> bool:
     """Whether a site and these neighbours are a majority of its cell, and in a majority of cells."""
     cells, members = [topology.cell_of(each) for each in (site, *peers)], topology.members(site)
     return cells.count(cells[0]) >= majority(len(members)) and len(set(cells)) >= majority(len(topology.cells))
+
+
+def _recorded_classes(plan: Plan) -> int:
+    return affordable_classes(min(site.budget_bytes for site in plan.sites), plan.cells) if plan.align else 0
 
 
 def _devices(model: nn.Module) -> list[torch.device]:

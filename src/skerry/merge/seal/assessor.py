@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
@@ -14,6 +16,7 @@ from skerry.formats.withheld import LACKS, UNREAD, Withheld
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import RETIRED, Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.seal.hearing import testimony
 from skerry.waiting import Signal, change, now, until
 
 LOOK_EVERY_S = 5.0
@@ -104,24 +107,14 @@ class Assessor:
             await change(self.changed, deadline=min(deadline, now() + LOOK_EVERY_S))
         if self._is_unread(candidate):  # each request has it try again
             await asyncio.wait([self._work[candidate]], timeout=max(0, deadline - now()))
-        withheld, is_through, is_unread = (
-            self._scores.get(candidate),
-            self._is_through(candidate),
-            self._is_unread(candidate),
-        )
-        has_scored, me = bool(withheld and withheld.has_judged), (self._context.me,)
-        stands_in = bool(withheld and withheld.final and not has_scored)
+        is_through, has_answered = self._is_through(candidate), candidate in self._scores
         has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
-        return Assessment(
+        return replace(
+            testimony(self._context.me, self._scores[candidate]) if has_answered else Assessment(),
             ready=int(self.holds(candidate)),
             pending=int(not (is_through or has_no_room)),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
-            scorers=me * has_scored,
-            withheld=withheld,
-            decliners=me * (candidate in self._scores and not (has_scored or stands_in or is_unread)),
-            trainerless=(self.weight or 0) * (is_through and candidate not in self._scores),
-            unread=me * is_unread,
-            stand_ins=me * stands_in,
+            trainerless=(self.weight or 0) * (is_through and not has_answered),
             working=int(not is_through and self._trainer.locked() and self._learner.is_trainer_working),
             traces=None if self._traces == Traces() else self._traces,
         )
@@ -145,9 +138,10 @@ class Assessor:
             gossiped = await self._learner.gossiped(1.0)
         elif 0 in weights:
             gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / plan.cutoff_s)
+        gone = {site: Trace(name=each.name, region=each.region) for site, each in gossiped.gone.items()}
         sites = {
-            site: Trace(round(growth * parent.get(site, 0)), gossiped.met.get(site), gossiped.names.get(site, ""))
-            for site in sorted({*gossiped.met, *gossiped.names, *parent})
+            site: Trace(round(growth * parent.get(site, 0)), gossiped.met.get(site)) | gone.get(site, Trace())
+            for site in sorted({*gossiped.met, *gone, *parent})
             if site >= len(weights) or not weights[site]
         }
         ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled

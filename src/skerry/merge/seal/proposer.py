@@ -18,7 +18,7 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
-from skerry.formats.manifest import SEAL_SLOT, Record, Seal
+from skerry.formats.manifest import SEAL_SLOT, Record, Seal, total_weight
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest, summed_sites
 from skerry.merge.seal.value import Findings
@@ -45,14 +45,13 @@ class Proposer:
         self,
         context: Context,
         voter: Voter,
-        weights: list[int],
         records: Mapping[int, Record],
         is_hurried: Callable[[int], bool],
         time_left_s: Callable[[], float],
     ) -> None:
-        """`weights` has each site's in the average. `is_hurried` is told how many sites' scores are on their way."""
-        self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
-        self._total_weight, self._records = sum(weights), records
+        """`is_hurried` is told how many sites' scores are on their way."""
+        self._context, self._voter, self._is_hurried = context, voter, is_hurried
+        self._total_weight, self._records = total_weight(records.values()), records
         self._time_left_s = time_left_s  # until the run's deadline
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
@@ -151,7 +150,7 @@ class Proposer:
         return found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
 
     def _findings(self, candidate: Candidate | None, assessment: Assessment) -> Findings:
-        return Findings(self._context, self._weights, self._records, candidate, assessment)
+        return Findings(self._context, self._records, candidate, assessment)
 
     async def _judge(self, candidate: Candidate | None) -> Findings | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""

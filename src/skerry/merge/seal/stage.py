@@ -77,7 +77,7 @@ class Sealing:
         self._records = records
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
-        await race(self._take_part(None if is_over else align, weights), self._learn())
+        await race(self._take_part(None if is_over else align), self._learn())
         seal = self._voter.seal()
         assert seal
         self.began_at = self.began_at or now()
@@ -160,7 +160,7 @@ class Sealing:
         finally:
             fetcher.close()
 
-    async def _take_part(self, align: Callable[[], Awaitable[Outcome]] | None, weights: list[int]) -> None:
+    async def _take_part(self, align: Callable[[], Awaitable[Outcome]] | None) -> None:
         context, assessor = self._context, self._assessor
 
         async def take_turns() -> None:
@@ -177,7 +177,6 @@ class Sealing:
         self._proposer = Proposer(
             context,
             self._voter,
-            weights,
             self._records,
             partial(self._is_hurried, self._is_ordered(), self.began_at),
             self._time_left_s,

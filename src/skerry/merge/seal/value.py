@@ -1,6 +1,6 @@
-"""From what the sites have said of one candidate to the verdict on it, and to the value that is proposed."""
+"""From the verdict on one candidate to the value that is proposed."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -9,9 +9,7 @@ from skerry.formats.align import Candidate
 from skerry.formats.manifest import Record, Seal
 from skerry.formats.messages import Assessment
 from skerry.formats.reporting import pooled_report, scorecard
-from skerry.formats.traces import OwnScores, Trace, Traces
-from skerry.formats.withheld import Withheld
-from skerry.merge.seal.verdict import Standing, verdict
+from skerry.merge.seal.hearing import Hearing
 
 MOST_MISSING = 1 / 3  # of the weight
 MISSED = "sites with over a third of the weight missed its last passes"
@@ -29,33 +27,13 @@ def scorecard_bytes(context: Context) -> int:
     return min(int(each_bytes), LINE_BYTES * (len(plan.sites) + MOST_CLASSES))
 
 
-class Findings:
-    """`weights` has each site's in the average, and `records` those sites' contributions."""
-
+class Findings(Hearing):
     def __init__(
-        self,
-        context: Context,
-        weights: list[int],
-        records: Mapping[int, Record],
-        candidate: Candidate | None,
-        assessment: Assessment,
+        self, context: Context, records: Mapping[int, Record], candidate: Candidate | None, assessment: Assessment
     ) -> None:
-        self._context, self._weights, self._records = context, weights, records
-        self.candidate, self.assessment = candidate, assessment
-        self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
-        self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
-        self._scorers -= (mistaken := self.sums.of_another_kind)
-        self.weight = sum(weights[site] for site in self._scorers)
-        decliners = {*assessment.decliners, *assessment.stand_ins, *mistaken} - self._scorers - {*assessment.unread}
-        self.declined = sum(weights[site] for site in decliners)
-        standings = dict(self._standings())
-        self.verdict = verdict(self.sums, context.plan.training.metric, [*standings.values()], self._traces.retired)
-        answered = (self._scorers | decliners) - {*assessment.unread}
-        self.missing = [  # the sites that have shaped the average, and may yet add a score
-            site
-            for site, each in standings.items()
-            if site < len(weights) and site not in answered and (each.weight or each.traced or each.rows)
-        ]
+        plan, self._context, self.candidate = context.plan, context, candidate
+        regions, finishers = [site.region for site in plan.sites], candidate.finishers if candidate else ()
+        super().__init__(regions, records, finishers, assessment, plan.training.metric, gossips=plan.gossip.rounds > 0)
 
     def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
         plan, shipped = self._context.plan, self.candidate if self.verdict.ships else None
@@ -71,21 +49,6 @@ class Findings:
             self._absent(is_corrected=shipped is not None),
             scorecard=card.packed(scorecard_bytes(self._context)) if card else b"",
         )
-
-    def _standings(self) -> Iterator[tuple[int, Standing]]:
-        """The sites that a salvage goes without come after the plan's."""
-        sites, traced = self._context.plan.sites, self._traces.weights()
-        finishers = {*self.candidate.finishers} if self.candidate else set()
-        gossips, unread = self._context.plan.gossip.rounds > 0, {*self.assessment.unread}
-        with_gaps = unread | {each.site for each in self.sums.gaps if each.lack != "finite"}
-        for site in sorted({*range(len(sites)), *traced}):
-            weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, f"gone {site}")
-            met = self._traces.sites.get(site, Trace()).met
-            standing = Standing(weight, site in self._scorers, site in finishers, region=region, has_gossiped=gossips)
-            if said := met or self._records.get(site):
-                standing = standing._replace(classes=said.classes, own_scores=said.own_scores or OwnScores())
-            standing = standing._replace(is_unread=site in unread, has_gap=site in with_gaps)
-            yield site, standing._replace(rows=met.rows if met else 0, traced=traced.get(site, 0))
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""
