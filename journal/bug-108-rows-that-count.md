@@ -19,6 +19,10 @@ A row now counts if any head gets a gradient, or if the loss cannot be followed.
 Another: the made-up outputs lay between 0.25 and 0.75, so a loss that clamps at 1 seemed to use no row. Outputs of any size, and the real ones, are tried too, and a loss that uses none is taken to use all.
 A batch that is a dataclass counted as one row, so no site scored the model. Its fields are now read like a dict's, so the loop's loss judges. As with a dict, a loss alone cannot show that a model is of no use.
 
+A third, found by an independent test of loops: the rows of all calls of the model were added up, so a loss with four noised views counted each labelled row four times.
+Now a call counts for the views that it stacks, and calls add up only by rows that are, value for value, the batch's own. The largest call alone was not chosen, since a loss that goes row by row would count one row a batch.
+A loss that both picks and changes rows for each call counts too few, which can only refuse a small site.
+
 **What remains.** A loop's loss is not tried. One that masks by a code of its own is believed, and one that also learns from rows labelled -100 needs `least_rows` labelled ones (`test_a_loops_rows_count_if_its_loss_uses_them`).
  A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.
 

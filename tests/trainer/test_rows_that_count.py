@@ -194,10 +194,28 @@ def test_a_refused_site_sends_no_snapshot(tmp_path):
         round_checkpoint(bundle, 8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows of all calls are added up")
 def test_a_row_counts_once_however_often_the_loss_calls_the_model():
     def of_four_views(model, batch):
         return sum(torch.nn.functional.cross_entropy(model(batch[0] + view), batch[1]) for view in range(4))
 
     batch = torch.ones(16, 3), torch.tensor([0, 1, *[-100] * 14])
     assert share_that_counts(batch, torch.nn.Linear(3, 2), of_four_views) == 2 / 16
+
+
+CALLS = {
+    "picked twice": lambda x, y: [(x[y >= 0], y[y >= 0])] * 2,
+    "picked and noised": lambda x, y: [(x[y >= 0] + view, y[y >= 0]) for view in (1, 2)],
+    "row by row": lambda x, y: zip(x.split(1), y.split(1), strict=True),
+    "class by class": lambda x, y: [(x[y == each], y[y == each]) for each in (0, 1)],
+    "twice in one call": lambda x, y: [(torch.cat([x, x + 1]), torch.cat([y, y]))],
+}
+
+
+@pytest.mark.parametrize("how", CALLS)
+@pytest.mark.parametrize("known", [3, 16])
+def test_rows_count_once_however_the_loss_deals_them_to_its_calls(how, known):
+    def loss(model, batch):
+        return sum(torch.nn.functional.cross_entropy(model(x), y, reduction="sum") for x, y in CALLS[how](*batch))
+
+    batch = torch.arange(48.0).view(16, 3), torch.where(torch.arange(16) < known, torch.arange(16) % 2, -100)
+    assert share_that_counts(batch, torch.nn.Linear(3, 2), loss) == known / 16

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -73,17 +73,23 @@ def sparse_columns(counts: Sequence[float], least_rows: int) -> tuple[NDArray[np
     return sparse, float(rows[~sparse & (rows > 0)].min(initial=math.inf))
 
 
+class _Used(NamedTuple):
+    outputs: Tensor  # whether each row of each call of the model has a gradient
+    rows: int  # how many of those are surely different rows
+
+
 def _used_rows(loss: Loss, model: nn.Module, batch: Any) -> int | None:
     """None if that cannot be seen, or if it depends on the outputs or on chance, as where hard rows are mined."""
     with tolerated(), modes_kept(model), buffers_kept(model), random_state_kept(), ranges_checked(model):
         tried = partial(_rows_with_gradient, loss, model.eval(), for_model(batch, model))
-        if (used := tried(_like_chances)).sum() >= rows_in(batch):
-            return int(used.sum())
+        if (found := tried(_like_chances)).rows >= rows_in(batch):
+            return found.rows
         others = [tried(Tensor.detach)]
         with tolerated():  # a loss may refuse such outputs, and on a GPU that would break the device
             others += [tried(_of_any_size)] if device_of(model).type == "cpu" else []
-        if used.equal(tried(_like_chances)) and not any((each & ~used).any() for each in others):
-            return int(used.sum())
+        are_more = any((each.outputs & ~found.outputs).any() for each in others)
+        if found.outputs.equal(tried(_like_chances).outputs) and not are_more:
+            return found.rows
     return None
 
 
@@ -95,10 +101,10 @@ def _of_any_size(outputs: Tensor) -> Tensor:
     return torch.empty_like(outputs).uniform_(-9, 9).sinh()
 
 
-def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Callable[[Tensor], Tensor]) -> Tensor:
+def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Callable[[Tensor], Tensor]) -> _Used:
     """The loss gets made-up outputs, since a row that the model has just right may have no gradient either."""
     calls, shapes = list[list[Tensor]](), {each.shape[1:] for each in leaves(batch) if isinstance(each, Tensor)}
-    begun = list[None]()
+    begun, inputs = list[None](), dict[int, Any]()
 
     def made_up(_: nn.Module, arguments: tuple[Any, ...], outputs: Any) -> Any:
         (rows,) = {len(head) for head in leaves(outputs)}
@@ -107,6 +113,9 @@ def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Calla
             raise LookupError("the outputs do not show their rows")
         calls.append([make_up(head).requires_grad_() for head in leaves(outputs)])
         return with_leaves(outputs, (head.clone() for head in calls[-1]))
+
+    def note_inputs(_: nn.Module, arguments: tuple[Any, ...], named: dict[str, Any]) -> None:
+        inputs[len(calls)] = arguments, named
 
     def within_a_call(*_: object) -> None:
         if len(begun) == len(calls):
@@ -119,10 +128,25 @@ def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Calla
     with torch.enable_grad(), torch.compiler.set_stance("force_eager"), inner.register_forward_hook(made_up):
         with ExitStack() as hooks:
             hooks.enter_context(inner.register_forward_pre_hook(lambda *_: begun.append(None)))
+            hooks.enter_context(model.register_forward_pre_hook(note_inputs, with_kwargs=True))
             for part in islice(inner.modules(), 1, None):
                 hooks.enter_context(part.register_forward_pre_hook(within_a_call))
             value = loss(model, batch)
         if not value.requires_grad:  # as for a batch without any target
-            return torch.zeros(0, dtype=torch.bool)
+            return _Used(torch.zeros(0, dtype=torch.bool), 0)
         slopes = iter(torch.autograd.grad(value, [*leaves(calls)], materialize_grads=True))
-    return torch.cat([torch.stack([*map(are_used, heads)]).any(0) for heads in calls])
+    used = [torch.stack([*map(are_used, heads)]).any(0) for heads in calls]
+    return _Used(torch.cat(used), _different_rows(batch, inputs, used))
+
+
+def _different_rows(batch: Any, inputs: Mapping[int, Any], used: Sequence[Tensor]) -> int:
+    """Calls may get the same rows again, perhaps noised. So only unchanged rows of the batch add up over calls."""
+    places = set[int]()
+    for call, given in inputs.items() if len(used) > 1 else ():
+        rows = next((each for each in leaves(given) if isinstance(each, Tensor)), torch.empty(0))
+        for part in leaves(batch) if rows.shape[:1] == used[call].shape else ():
+            if isinstance(part, Tensor) and part.shape == (rows_in(batch), *rows.shape[1:]):
+                same = (rows[used[call], None] == part).unsqueeze(-1).flatten(2).all(2)
+                places.update(same.int().argmax(1)[same.any(1)].tolist())
+    views = (math.ceil(len(each) / rows_in(batch)) or 1 for each in used)  # several may be stacked in one call
+    return max(len(places), *(math.ceil(int(each.sum()) / count) for each, count in zip(used, views, strict=True)))
