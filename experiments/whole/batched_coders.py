@@ -38,6 +38,12 @@ def factors(values, rank, bits=2.8, slope=0.8):
     return (lefts * sizes).mT @ rights, sum(entropy_bits(each) for each in groups if each.numel())
 
 
+def along_shared(values, rank):
+    """Each member's part along the strongest directions of their sum, which are given for free and not rounded."""
+    right = torch.linalg.svd(values.sum(0), full_matrices=False)[2][..., :rank, :]
+    return values @ right.mT @ right
+
+
 def rounded(values, grid, dead_zone=0.1, scaled=1.0):
     """On a grid that goes by this power of each row's and column's spread."""
     scales = (_spread(values, -1) * _spread(values, -2) / _spread(values, (-2, -1)) ** 2) ** scaled + 1e-3

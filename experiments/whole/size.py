@@ -3,6 +3,7 @@
     python -m experiments.whole.size FOLDER "width=512 rows=512" "width=512 rows=512 rate=0.03"
 
 A copy of the step, with factors if `up` is set, what they leave rounded if `rest` is, and rounded views if `down` is.
+With `shared`, members send only what adds up under masks, in that many bits a value.
 FOLDER keeps the rows. journal/size.md has past runs.
 """
 
@@ -27,7 +28,7 @@ from skerry.workloads.workload import data_hooks
 OPTIONS = {"width": 256, "rows": 128, "passes": 1000, "side": 512, "rate": 0.06, "decay": 8.0, "momentum": 0.92}
 OPTIONS |= {"end": 0.25, "vector": 0.01, "power": 1.0, "stem": 1.0, "seed": 1}
 OPTIONS |= {"up": 0.0, "up_side": 0, "kept": 0.85, "rest": 0.0, "down": 0.0}  # 0 rounds nothing
-OPTIONS |= {"bits": 2.8, "scaled": 0.0}
+OPTIONS |= {"bits": 2.8, "scaled": 0.0, "shared": 0.0}
 SITES, MEMBERS = 600, 30
 
 
@@ -62,7 +63,11 @@ def sent(wanted, run):
     """What the owners read of all members' gradients for one matrix, and its bits."""
     cut = blocks(wanted, run.up_side or run.side)
     received, bits = torch.zeros_like(cut), 0
-    if run.up:
+    if run.shared:
+        rank = round(run.up * math.prod(cut.shape[-2:]) / sum(cut.shape[-2:]) / run.shared)
+        received = batched_coders.along_shared(cut, rank)
+        bits = run.shared * rank * sum(cut.shape[-2:]) * math.prod(cut.shape[:-2])
+    elif run.up:
         rank = math.ceil(run.up * math.prod(cut.shape[-2:]) / sum(cut.shape[-2:]) / run.bits - 0.3)
         received, bits = batched_coders.factors(cut, max(1, rank), run.bits)
     if run.rest:
