@@ -555,3 +555,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Wrong clocks won by being installed first](bug-wrong-clocks-installed-first.md)
 - [A model file records facts for the next run](facts-in-the-parent.md)
 - [The gap against the model's size (bug 122)](size.md)
+
+## Bugs and decisions of 0.10.0
+
+- [`plan` accepted a budget that left aligning out (bug 123)](bug-123-plans-without-aligning.md)

@@ -1,0 +1,48 @@
+"""Bug 123: a budget that leaves aligning out cost a small model 40 points, and `plan` accepted it."""
+
+import re
+
+import pytest
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.planning.planner import make_plan
+from skerry.tasks.model import layout_of
+from tests.fleets import write_fleet
+
+
+@pytest.fixture
+def plan(tmp_path):
+    def plan(budget, sites=8, width=48, duration="6h", **sections):
+        link = {"up": "500 kbit/s", "down": "500 kbit/s", "round_trip": "100 ms"}
+        path = write_fleet(tmp_path, sites, duration, run={"budget": budget}, link=link, **sections)
+        layout = layout_of(nn.Sequential(nn.Linear(400, width), nn.ReLU(), nn.Linear(width, 10)))
+        return make_plan(load_fleet(path), layout, "", None)
+
+    return plan
+
+
+@pytest.mark.parametrize(("sites", "width"), [(4, 48), (8, 48), (8, 2000), (40, 200)])
+def test_every_budget_either_pays_for_aligning_or_is_refused_with_one_that_does(plan, sites, width):
+    for models in (0.3, 0.6, 1, 2, 3, 4, 5, 6):
+        try:
+            found = plan(f"{models} models", sites, width)
+        except BadInput as refusal:
+            found = plan(re.search(r"at least ([\d.]+ \w+)", str(refusal))[1], sites, width)
+        assert found.align, models
+
+
+def test_the_refusal_names_the_line_that_takes_the_plain_average(plan):
+    with pytest.raises(BadInput, match=r"cannot pay for aligning.*align = false under \[merge\]"):
+        plan("5 models")
+    assert plan("5 models", merge={"align": False}).gossip.rounds
+
+
+@pytest.mark.parametrize("duration", ["60 s", "170 s", "200 s", "300 s"])
+def test_every_duration_either_holds_aligning_or_is_refused_with_one_that_does(plan, duration):
+    try:
+        found = plan("8 models", 8, 2000, duration)
+    except BadInput as refusal:
+        found = plan("8 models", 8, 2000, re.search(r"at least (.+?)\.( |$)", str(refusal))[1])
+    assert found.align
