@@ -111,7 +111,7 @@ class SealChecks:
         weight = sum(entry.weight for entry in manifest.contributors) + sum((manifest.absent or {}).values())
         loss = fleet.loss(passes_in(self._chunks) if self._chunks else planned_passes(fleet.plan))
         at_stake = FORGOTTEN_LOSS * (weight - manifest.judged_weight)
-        return manifest.refused is not None or at_stake > abs(1 - loss) * manifest.judged_weight
+        return at_stake > (0 if manifest.refused else abs(1 - loss) * manifest.judged_weight)
 
     def _was_judged(self, manifest: Manifest) -> None:
         fleet, total = self._fleet, sum(entry.weight for entry in manifest.contributors)

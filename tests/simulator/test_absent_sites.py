@@ -240,13 +240,28 @@ def test_a_class_that_no_judge_has_rows_of_costs_no_gain_while_all_sites_score(m
     assert manifest.corrections and manifest.scorecard.unjudged.classes == ("2",)
 
 
-def test_two_cells_of_three_keep_the_average_for_a_moderate_gain_and_name_the_third():
-    """Two fleets that differ only in the dark cell's rows look the same to the others, and one of them would lose."""
+def sealed_without_a_cell():
     with aligning(12, cell_size=4) as (fleet, trouble):
         fleet.loss = lambda passes: 0.8
         heal = trouble.isolate(dark := run_to_turn(fleet, 2))
         run_to(fleet, "finished", site=0)
         heal()
-    manifest = fleet.finals[0].manifest
+    return fleet.finals[0].manifest, {f"site-{site}" for site in dark}
+
+
+@pytest.fixture(scope="module")
+def without_an_unknown_cell():
+    return sealed_without_a_cell()
+
+
+def test_two_cells_of_three_keep_the_average_for_a_moderate_gain_and_name_the_third(without_an_unknown_cell):
+    """Two fleets that differ only in the dark cell's rows look the same to the others, and one of them would lose."""
+    manifest, dark = without_an_unknown_cell
     assert (manifest.corrections, manifest.cut_short) == ((), UNCOVERED)
-    assert set(manifest.scorecard.unjudged.sites) == {f"site-{site}" for site in dark}
+    assert set(manifest.scorecard.unjudged.sites) == dark
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows without classes have no recorded means")
+def test_two_cells_of_three_seal_a_moderate_gain_without_the_third(without_an_unknown_cell):
+    manifest, _ = without_an_unknown_cell
+    assert manifest.corrections, manifest.cut_short

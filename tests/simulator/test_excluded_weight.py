@@ -7,7 +7,7 @@ from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import weights_in
 from skerry.formats.plan import SitePlan
 from skerry.formats.traces import Meeting
-from skerry.merge.learner import Gossiped, NothingToContribute
+from skerry.merge.learner import RETIRED, Gossiped, NothingToContribute
 from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning
@@ -189,6 +189,13 @@ def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch
     down = sealed_without_site_0(monkeypatch, inherited=weights | {0: 100})
     assert down.cut_short == UNCOVERED and down.scorecard.unjudged.sites == ("site-0",)
     assert sealed_without_site_0(monkeypatch, inherited=weights).corrections
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retired site counts only for a class that all lack")
+def test_the_next_run_guards_a_retired_site_that_had_no_class_of_its_own(monkeypatch):
+    """It guards the same share of the parent if the site is only down."""
+    weights = dict.fromkeys(range(1, 5), 100)
+    assert not sealed_without_site_0(monkeypatch, inherited=weights | {RETIRED: 100}).corrections
 
 
 @pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])

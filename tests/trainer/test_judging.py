@@ -23,6 +23,7 @@ from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
+from skerry.learning.whole.task_source import task_fit
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, load_task
@@ -33,7 +34,7 @@ from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
-from skerry.whole.contradiction import Finding
+from skerry.whole.contradiction import contradicting
 from tests.merge import verdicts
 from tests.merge.verdicts import NAMES, improves, report
 from tests.validation.logs import cut_of, withholding
@@ -215,7 +216,7 @@ def test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points(judge):
     assert all(ships() for _ in range(20))
 
 
-def test_a_fleet_of_622_rows_seldom_ships_a_loss_of_two_points_and_does_not_call_it_a_gain(judge):
+def verdicts_on_622_rows(judge):
     """Each model is misled by other features. On fresh rows the average scores 74.4, and the candidate 72.4."""
 
     def found():
@@ -224,8 +225,17 @@ def test_a_fleet_of_622_rows_seldom_ships_a_loss_of_two_points_and_does_not_call
         sites = [Rows(each, each[:, :4].argmax(1)) for each in features]
         return verdicts.judged(pool(judge(sites, linear(average.tolist()), linear(worse.tolist()))))
 
-    draws = [found() for _ in range(100)]
+    return (found() for _ in range(100))
+
+
+def test_a_fleet_of_622_rows_seldom_ships_a_loss_of_two_points_and_does_not_call_it_a_gain(judge):
+    draws = list(verdicts_on_622_rows(judge))
     assert sum(each.ships for each in draws) <= 10 and sum(each.is_clear for each in draws) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="74 rows can favour the worse of two models by chance")
+def test_a_fleet_of_622_rows_does_not_ship_a_loss_of_two_points(judge):
+    assert not any(each.ships for each in verdicts_on_622_rows(judge))
 
 
 def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
@@ -477,8 +487,14 @@ def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sam
 def test_a_flipped_site_does_not_outweigh_the_gain_of_the_sound_ones(judge, sign):
     features = torch.randn(4, 4000, 1)
     sites = [Rows(each, each * factor) for each, factor in zip(features, (1, 1, 1, sign), strict=True)]
-    (*sound, last), record = judge(sites, linear([[0.5]]), linear([[1.0]])), PassRecord()
-    for _ in range(3):
-        record.add(Finding("sign", 9.0, -1.0) if sign < 0 else None)
-    assert verdicts.judged(sums := pool([*sound, record.counted(last)])).ships
+    task, records = load_task("skerry.tasks.tiny"), [PassRecord() for _ in sites]
+    for number, model in enumerate(linear([[slope]]) for slope in (0.6, 0.7, 0.8)):
+        each = (
+            TaskGradients(task, model, x, SiteInfo(n, 4, "", "", 0), 256, withholding(n)) for n, x in enumerate(sites)
+        )
+        found = contradicting({site: task_fit(x, model, 16, (number, site)) for site, x in enumerate(each)})
+        for site, record in enumerate(records):
+            record.add(found.get(site))
+    sent = map(PassRecord.counted, records, judge(sites, linear([[0.5]]), linear([[1.0]])))
+    assert verdicts.judged(sums := pool(sent)).ships
     assert len(report(sums).worst) > 1 and not report(sums).unjudged.sites
