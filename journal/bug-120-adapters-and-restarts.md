@@ -13,4 +13,4 @@
 **Cost.** Two optional keys in a checkpoint. One that 0.8.0 wrote has neither, so a mend made together with the upgrade is still overwritten.
 
 **Tried and undone.** A scheduler's own mended settings won too, at first. An independent test shortened a cosine in mid-run, which took the rate to 61 times its peak: 53.5 for 92.1.
-So they are still ignored. The strict xfail is `test_a_mended_scheduler_goes_on_from_the_rate_that_it_has_reached`.
+[The second try](bug-120-mended-schedules-and-callbacks.md) replays the schedule.

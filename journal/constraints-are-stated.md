@@ -48,7 +48,8 @@ Of the 113 optimizers of `pytorch_optimizer` that run in a plain loop, two were 
 The price is that an update of a tiny model with such an optimizer takes 2.4 ms, where it took 0.5. A `project` turns that off.
 
 Not built: watching a tensor's extremes across steps, since in float32 those recur by chance. Dropping the stand-ins would lose bounds on standardised layers, which training need never reach.
-A loop that takes back single values by lot, at most steps, is still refused: its largest value keeps returning, as at a bound.
+A loop that took back single values by lot was refused, since its largest value kept returning, as at a bound. Once a loop has been seen to give three unlike values their last ones back, an extreme must return 32 times in a row, for 3.
+An optimizer that reset a few weights now and then was refused at the second reset. Now a quarter of the values that it makes small must be those of the time before. Resetting the same unit twice in a row is what pruning does, and is still refused.
 
 ## Parameters outside the model
 
@@ -57,4 +58,5 @@ checkpoints hold those of the optimizers that `join` was given, and any other th
 Saving those too was not built, since after a restart nothing says which unnamed optimizer is which.
 
 At first any weight counted that was in a stepped optimizer in two batches. That refused a frozen teacher under a probe, and a probe that is reset for each evaluation, which a restart cannot harm.
-A weight now counts only if a step goes on from values that a step of an earlier batch made. A critic all of whose values the loop rescales between steps is therefore missed.
+A weight now counts only if a step goes on from values that a step of an earlier batch made. That missed a critic that the loop rescales between steps.
+It now also counts if, four times in a row, it is those values times one factor for all, or for each row or column. A lone number that is rescaled, or any other rewriting of all values, still looks like a probe that begins anew.

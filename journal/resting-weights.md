@@ -22,5 +22,15 @@ A resting layer still takes its share of the bytes, which a frozen one does not.
 **What it does not cover.** Single values that a hook keeps without a gradient need `project`: a bit for each value would cost more than a round of gossip.
 Weight decay is training, so it wakes a padding row that is not zero. Scales are still folded into a randomly initialised first or last layer.
 
-One step under a head that begins at zero moves only the head, so the passes hold the rest: 66.7 for 97.8 on four real nodes with Adam and `steps = 1`.
-The default optimizer scored 97.9 there, and so did 16 steps of SGD at a rate of 1e-4.
+## A head that began at zero
+
+One step under such a head moves only the head, so the passes held the rest: 66.7 for 97.8 on four real nodes with Adam and `steps = 1`. An independent test found it.
+Not having moved was taken for not being trained. A step that is too small for float32 looks the same.
+
+Each site now records what its optimizers did. A tensor is trained if one stepped it, at a rate above 0, with a gradient that was not zero, or in an update that opened a weight of all zeros.
+Those that still have their first values go with the contribution into the manifest, as `unmoved`, so all sites free the same ones. In most runs there are none, which costs a byte a record.
+
+Asking each site's own optimizer in the passes was not built: sites would hold different weights. Nor was counting steps, since a warm-up or added batches make any number of them one update.
+The learning simulator does not record it, so `forecast` still holds such layers.
+
+**Tests.** `test_the_passes_train_the_layers_under_a_head_that_began_at_zero`, and `tests/rehearsal/test_zero_head.py` on real nodes.

@@ -27,11 +27,13 @@ def site_data(site):
 
 
 @pytest.fixture
-def site(tmp_path, monkeypatch):
+def site(tmp_path, monkeypatch, request):
     (task := tmp_path / "lengths_task.py").write_text(TASK)
     monkeypatch.setattr(epochs.Epochs, "finish", lambda _: None)
     monkeypatch.setattr(Pace, "due_s", lambda *_: 0.0)
-    site = LoneSite(tmp_path, monkeypatch, task, steps=STEPS, align=False, least_rows=1)
+    site = LoneSite(
+        tmp_path, monkeypatch, task, align=False, least_rows=1, **getattr(request, "param", {"steps": STEPS})
+    )
     site.cutoff_at = STEPS
     return site
 
@@ -108,6 +110,17 @@ def test_lightning_tells_the_sampler_of_each_epoch(site):
     assert all(first != second for first, second in pairwise(orders[::4]))
 
 
+@pytest.mark.parametrize("stop_at", [16, 18])
+def test_a_restart_repeats_none_of_the_samplers_epochs(site, stop_at):
+    orders = fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders
+    site.wipe()
+    site.stop_at = stop_at
+    with pytest.raises(SystemExit):
+        fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2)
+    site.stop_at = float("inf")
+    assert fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders == orders[stop_at:]
+
+
 def test_a_callback_that_overwrites_the_weights_is_refused(site):
     from lightning.pytorch.callbacks import StochasticWeightAveraging
 
@@ -124,7 +137,7 @@ class Net(torch.nn.Module):
         return {"logits": self.net(readings)}
 
 
-def train(site, folder, schedule=None, **settings):
+def train(site, folder, schedule=None, callbacks=None, **settings):
     from transformers import Trainer, TrainingArguments
 
     def loss(outputs, labels, num_items_in_batch):
@@ -135,12 +148,16 @@ def train(site, folder, schedule=None, **settings):
     trainer = Trainer(
         model,
         TrainingArguments(folder / "trainer", per_device_train_batch_size=4, **settings),
-        train_dataset=[{"readings": readings, "labels": label} for readings, label in zip(*ROWS, strict=True)],
+        train_dataset=(
+            rows := [{"readings": readings, "labels": label} for readings, label in zip(*ROWS, strict=True)]
+        ),
+        eval_dataset=rows,
+        callbacks=callbacks,
         compute_loss_func=loss,
         optimizers=(optimizer, schedule and schedule(optimizer)),
     )
     transformers.train(site.bundle, trainer)
-    return model, [each["learning_rate"] for each in trainer.state.log_history[:-1]]
+    return model, [each["learning_rate"] for each in trainer.state.log_history if "learning_rate" in each]
 
 
 def test_the_trainers_loss_gets_its_count_of_items_in_the_passes_too(site, tmp_path, monkeypatch):
@@ -158,3 +175,20 @@ def test_a_scheduler_that_the_trainer_was_given_spans_the_runs_steps(site, tmp_p
 
 def test_the_trainers_shares_of_the_steps_are_of_the_runs(site, tmp_path):
     assert len(train(site, tmp_path, logging_steps=0.25)[1]) == 4
+
+
+@pytest.mark.parametrize("site", [{"steps": None, "updates": STEPS}], indirect=True)
+def test_so_they_are_in_a_run_without_steps(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(Pace, "progress", lambda _, done, __: done / STEPS)
+    monkeypatch.setattr("skerry.trainer.effort.Effort.ends_update", lambda *_: True)
+    train(site, tmp_path, save_strategy="steps", save_steps=0.25, num_train_epochs=1)
+    assert {each.name for each in (tmp_path / "trainer").iterdir()} == {f"checkpoint-{n}0" for n in range(1, 5)}
+
+
+def test_no_callback_ends_the_trainers_run(site, tmp_path):
+    from transformers import EarlyStoppingCallback
+
+    settings = {"eval_strategy": "steps", "eval_steps": 4, "metric_for_best_model": "loss"}
+    callbacks = [EarlyStoppingCallback(1, early_stopping_threshold=9)]
+    train(site, tmp_path, callbacks=callbacks, **settings)
+    assert site.last().label.steps == STEPS

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from skerry.learning.resting import RestingInPasses
+from skerry.learning.resting import RestingInPasses, Unmoved
 from skerry.learning.whole.replica import Replica
 from skerry.tasks.model import state_of
 from tests.learning.fleet import Site, plan_for, play_round
@@ -21,11 +22,11 @@ def tagger(tied=False):
     return model
 
 
-def step(model, layers, seed):
+def step(model, layers, seed, rate=0.5):
     codes = torch.randint(32, (64,), generator=torch.Generator().manual_seed(seed))
     model.zero_grad()
     nn.functional.cross_entropy(model(codes), (codes + 1) % 32).backward()
-    torch.optim.SGD({weight: 0 for layer in layers for weight in model[layer].parameters()}.keys(), 0.5).step()
+    torch.optim.SGD({weight: 0 for layer in layers for weight in model[layer].parameters()}.keys(), rate).step()
 
 
 def gossiped(start, layers_by_site):
@@ -70,14 +71,28 @@ def test_whole_passes_leave_what_an_average_that_has_trained_left(has_trained):
         assert not model[1].weight.equal(start[1].weight)
 
 
-@pytest.mark.parametrize(
-    "steps", [pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it rests")), 2]
-)
-def test_the_passes_train_the_layers_under_a_head_that_began_at_zero(steps):
+@pytest.mark.parametrize("layers", [(0, 1, 3), (0, 3)])
+@pytest.mark.parametrize(("steps", "rate"), [(1, 0.5), (2, 0.5), (3, 1e-6)])
+def test_the_passes_train_the_layers_under_a_head_that_began_at_zero(steps, rate, layers):
     nn.init.zeros_((start := tagger())[3].weight)
-    model = copy.deepcopy(start)
-    for seed in range(steps):
-        step(model, (0, 1, 3), seed)
-    replica, sums = Replica(model, 512, None, RestingInPasses(model, state_of(model), state_of(start))), {}
+    unmoved = Unmoved(model := copy.deepcopy(start))
+    with register_optimizer_step_pre_hook(lambda optimizer, *_: unmoved.before_step(optimizer)):
+        for seed in range(steps):
+            step(model, layers, seed, rate)
+            unmoved.end_update()
+    resting = RestingInPasses(model, state_of(model), state_of(start), ["", unmoved.encode()])
+    replica, sums = Replica(model, 512, None, resting), {}
     model(torch.arange(8)).square().sum().backward()
-    assert replica.add_gradient(sums, 8) and "1.weight" in sums
+    assert replica.add_gradient(sums, 8) and ("1.weight" in sums) == (1 in layers)
+    assert bool(unmoved.encode()) == (steps != 2)
+
+
+def test_a_gradient_that_a_hook_keeps_at_zero_is_not_taken_for_one_that_waits():
+    nn.init.zeros_((model := tagger())[3].weight)
+    model[1].weight.register_hook(torch.zeros_like)
+    unmoved = Unmoved(model)
+    with register_optimizer_step_pre_hook(lambda optimizer, *_: unmoved.before_step(optimizer)):
+        for seed in range(2):
+            step(model, (0, 1, 3), seed)
+            unmoved.end_update()
+    assert not unmoved.encode()

@@ -16,10 +16,12 @@ from tests.trainer.lone_site import LoneSite
 from tests.trainer.test_checkpoint_contents import TASK
 
 
-def settings_at(stop_at, site, build, schedule):
+def settings_at(stop_at, site, build, schedule, is_inside=False):
     site.stop_at, model = stop_at, task.build_model()
-    scheduler = schedule(optimizer := build(model.parameters()))
+    optimizer = build(model.parameters())
+    scheduler = None if is_inside else schedule(optimizer)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=100) as run:
+        scheduler = scheduler or schedule(optimizer)
         for features, labels in run.batches([task.rows(0, 100)]):
             optimizer.zero_grad()
             torch.nn.functional.cross_entropy(model(features), labels).backward()
@@ -44,7 +46,30 @@ def test_a_shortened_cosine_does_not_multiply_the_rate(tmp_path, monkeypatch):
     assert settings_at(18, site, AdamW, partial(lr.CosineAnnealingLR, T_max=10))["lr"] <= 1e-3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scheduler keeps its saved settings")
+def warmed_up(optimizer, steps):
+    parts = [lr.LinearLR(optimizer, 0.01, total_iters=steps), lr.CosineAnnealingLR(optimizer, 30)]
+    return lr.SequentialLR(optimizer, parts, [steps])
+
+
+SHAPES = {
+    "a cosine": lambda optimizer, steps: lr.CosineAnnealingLR(optimizer, 12 + steps),
+    "a warm-up": lambda optimizer, steps: lr.LinearLR(optimizer, 0.01, total_iters=steps),
+    "both": warmed_up,
+    "a peak": lambda optimizer, steps: lr.OneCycleLR(optimizer, steps / 1000, 40),
+}
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_schedule_of_a_mended_shape_has_the_rate_that_it_would_have_had(tmp_path, monkeypatch, shape, is_inside):
+    site, rates = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100), []
+    for first, then in (4, 4), (40, 4), (40, 40), (4, 40):
+        site.wipe()
+        settings_at(8, site, AdamW, partial(SHAPES[shape], steps=first), is_inside)
+        rates.append(settings_at(11, site, AdamW, partial(SHAPES[shape], steps=then), is_inside)["lr"])
+    assert rates[1::2] == pytest.approx(rates[::2]) and rates[0] != pytest.approx(rates[2])
+
+
 def test_a_mended_scheduler_goes_on_from_the_rate_that_it_has_reached(tmp_path, monkeypatch):
     site = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
     settings_at(5, site, AdamW, partial(lr.ExponentialLR, gamma=0.9))

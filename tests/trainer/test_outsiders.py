@@ -107,6 +107,17 @@ def test_a_critic_that_is_clamped_after_its_steps_is_still_refused(site):
         train_beside(site, lambda _, batch: (fit(critic, batch), critic.weight.data.clamp_(-0.1, 0.1)))
 
 
+@pytest.mark.parametrize("axis", [None, 0, 1])
+def test_so_is_one_that_is_rescaled_after_its_steps(site, axis):
+    def step(_, batch):
+        fit(critic, batch)
+        critic.weight.data /= critic.weight.data.norm(dim=axis, keepdim=True)
+
+    critic = nn.Linear(16, 4, bias=False)
+    with pytest.raises(BadInput, match="in no checkpoint"):
+        train_beside(site, step)
+
+
 def test_a_lazy_head_in_the_models_optimizer_goes_on_after_a_restart(site):
     seen = []
     for head in (nn.LazyLinear(4), nn.LazyLinear(4)):

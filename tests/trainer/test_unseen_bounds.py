@@ -218,12 +218,7 @@ def test_a_step_that_is_taken_back_is_no_bound(way, has_clamp):
     assert bool(bound_found(model, step, 12)) == has_clamp
 
 
-BY_VALUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the largest value keeps going back, as at a bound"
-)
-
-
-@pytest.mark.parametrize("way", [pytest.param(way, marks=[BY_VALUE] * (way == "a part")) for way in TAKING_BACK])
+@pytest.mark.parametrize("way", TAKING_BACK)
 def test_many_steps_that_are_taken_back_by_lot_are_no_bound(way):
     torch.manual_seed(0)
     optimizer = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01)
@@ -237,7 +232,6 @@ def test_many_steps_that_are_taken_back_by_lot_are_no_bound(way):
     assert not bound_found(model, step, 200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a value that is set to 0 now and then looks pruned")
 def test_units_that_an_optimizer_rarely_resets_are_no_bound():
     def reset(*_):
         if (count := next(steps)) % 40 == 0:

@@ -64,6 +64,7 @@ class Label(Struct, frozen=True, kw_only=True):
     left_out: int = 0  # rows whose targets are outside `target_range`
     own_scores: OwnScores | None = None
     class_means: bytes = b""
+    unmoved: str = ""  # see `learning.resting.Unmoved`
     version: int = CHECKPOINT_VERSION
 
 

@@ -191,6 +191,7 @@ class FolderLearner:
             label.left_out,
             label.own_scores,
             label.class_means,
+            unmoved=label.unmoved,
         )
 
 

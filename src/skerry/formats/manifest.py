@@ -51,6 +51,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     left_out: int = 0
     own_scores: OwnScores | None = None
     class_means: bytes = b""  # see `formats.class_means`
+    unmoved: str = ""
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -90,6 +91,7 @@ class Contributor(Struct, frozen=True):
     keepers: tuple[str, ...]
     correction: str | None = None  # in version 2, the id of one of the manifest's corrections
     left_out: int = 0  # rows whose targets are outside `target_range`
+    unmoved: str = ""  # in hexadecimal digits, a bit for each tensor that it trains and had yet to move
 
 
 class Excluded(Struct, frozen=True):
@@ -187,6 +189,7 @@ def average_manifest(
                 tuple(names[k] for k in r.keepers),
                 r.correction.id if r.correction else None,
                 r.left_out,
+                r.unmoved,
             )
             for r in records
         ),

@@ -36,7 +36,6 @@ class Epochs(ExitStack):
     ) -> None:
         super().__init__()
         self._loader, self._join, self._go_on, self._stop = loader, join, go_on, stop
-        self.sampler, self.batch_sampler = loader.sampler, loader.batch_sampler  # a trainer tells them of each epoch
         self._run: Run | None = None
         self._batches: Iterator[Any] = iter(())
 

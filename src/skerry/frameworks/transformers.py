@@ -49,6 +49,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
         extra = {"scaler": scaler} if (scaler := trainer.accelerator.scaler) else {}
         extra |= options.pop("extra", None) or {}
         with join(bundle, trainer.model, trainer.optimizer, extra=extra, **options) as run:
+            course.follow(run, has_steps=bool(planned_steps))
             if isinstance(scheduler := trainer.lr_scheduler, LRScheduler):
                 if has_own_scheduler:
                     run.driven_schedules = {scheduler: length} if (length := length_of(scheduler)) else {}
@@ -56,20 +57,49 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
                     run.driven_schedules = {scheduler: steps}
             yield run
 
-    def go_on(batches: int, _: bool) -> None:
-        trainer.state.max_steps = max(batches, trainer.state.global_step + 2)  # it would stop on reaching that
-
     def with_endless_epochs(*given: Any, **named: Any) -> tuple[Any, ...]:
         return ENDLESS, *initial_values(*given, **named)[1:]
 
     options = {"rows": rows_of(loader), "loss": loss} | options
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
-    steps = planned_steps or own_steps
+    steps, course = planned_steps or own_steps, _Course(trainer)
     with (
-        Epochs(loader, joined, go_on, lambda: setattr(trainer.control, "should_training_stop", True)) as epochs,
+        Epochs(loader, joined, course.go_on, course.stop) as epochs,
+        patch.object(trainer.callback_handler, "call_event", course.call_event),
         patch.object(arguments, "max_steps", steps),
         patch.object(trainer, "get_train_dataloader", lambda: epochs),
         patch.object(trainer, "set_initial_training_values", with_endless_epochs),
     ):
         trainer.train()
         return epochs.finish()
+
+
+class _Course:
+    """Keeps the Trainer going for as long as the run has batches, and makes its shares of the steps the run's."""
+
+    def __init__(self, trainer: Any) -> None:
+        self._trainer, self._call_event = trainer, trainer.callback_handler.call_event
+        self._shares: dict[str, float] = {}
+        self._progress, self._is_over = 0.0, False
+
+    def follow(self, run: Run, *, has_steps: bool) -> None:
+        """With `steps`, the Trainer has been told the run's length."""
+        given = {name: getattr(self._trainer.args, name) for name in ("logging_steps", "eval_steps", "save_steps")}
+        self._shares = {name: share for name, share in given.items() if share and share < 1 and not has_steps}
+        self._run, self._progress = run, run.progress
+
+    def go_on(self, batches: int, _: bool) -> None:
+        state, run, before = self._trainer.state, self._run, self._progress
+        state.max_steps = max(batches, state.global_step + 2)  # it would stop on reaching that
+        self._progress = max(before, min(1.0, run.progress + run.ends_update / (run.least_steps or ENDLESS)))
+        for name, share in self._shares.items():
+            is_due = int(self._progress / share + 1e-9) > int(before / share + 1e-9)
+            setattr(state, name, 1 if is_due else ENDLESS)
+
+    def call_event(self, *given: Any, **named: Any) -> Any:
+        control = self._call_event(*given, **named)
+        control.should_training_stop = self._is_over
+        return control
+
+    def stop(self) -> None:
+        self._is_over = self._trainer.control.should_training_stop = True

@@ -46,6 +46,7 @@ class FleetSGD(torch.optim.Optimizer):
         self._normalised = [layer.weight for layer, _ in followed_by(model, NORMS)]
         self._scales = initial_scales(self._weights, len(self._matrices), settings.vector_scale)
         self._masked = [(weight, masks_of(weight)) for weight in self._weights]
+        self.before_step: Callable[[torch.optim.Optimizer], None] = lambda _: None  # which torch's hooks can miss
         self.trust: Callable[[], Trust] = lambda: "sound"
         self.confine(Core(model))
 
@@ -66,6 +67,7 @@ class FleetSGD(torch.optim.Optimizer):
         squares = torch.stack([gradient.flatten().dot(gradient.flatten()) for gradient in gradients.values()]).tolist()
         if not math.isfinite(sum(squares)):
             return False
+        self.before_step(self)
         updates = [Update(*each) for each in zip(gradients, gradients.values(), squares, strict=True)]
         for update in updates:
             self._state_of(update.weight)["steps"] += 1

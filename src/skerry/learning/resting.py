@@ -1,17 +1,21 @@
 """Weights that may train, but that no site's training has moved, such as a layer that no optimizer holds.
 
 They ship as they began. A *place* is a whole trained tensor, or the padding row of an embedding. It rests for as long
-as it has its initial values to the last bit, so nothing needs to know why. See journal/resting-weights.md.
+as it has its initial values to the last bit, unless a contributor has recorded that it trains it.
+See journal/resting-weights.md.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import reduce
+from operator import or_
 from types import EllipsisType
 from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from skerry.tasks.model import layout_of, to_numpy, to_torch
 from skerry.tensors.state import State
@@ -59,12 +63,54 @@ class RestingInGossip:
         return number in self._digests
 
 
+class Unmoved:
+    """The tensors that a site's optimizers train, and that have yet to move.
+
+    Their steps were too small for their type, or their gradient had to pass a weight that was still all zeros.
+    Build it while the model holds the initial weights.
+    """
+
+    def __init__(self, model: nn.Module) -> None:
+        places = ((number, at) for number, at in enumerate(_places(model)) if at.row is ...)
+        self._places = {at.weight: (number, digest(at.values)) for number, at in places}
+        self._zeros = [weight for weight in self._places if not weight.detach().any()]
+        self._stepped, self._pushed, self._blocked, self._moved = (set[Tensor]() for _ in range(4))
+
+    def before_step(self, optimizer: Optimizer) -> None:
+        for group in optimizer.param_groups if len(self._pushed) < len(self._places) else ():
+            held = {each for each in group["params"] if each.grad is not None and each in self._places}
+            if group.get("lr") != 0:
+                self._stepped |= held
+                self._pushed.update(each for each in held - self._pushed if each.grad.any())
+
+    def end_update(self) -> None:
+        if self._stepped:
+            zeros = [weight for weight in self._zeros if not weight.detach().any()]
+            has_opened = len(zeros) < len(self._zeros)
+            self._blocked = self._blocked | self._stepped if has_opened else self._blocked - self._stepped
+            self._zeros, self._stepped = zeros if has_opened else [], set()
+
+    def encode(self) -> str:
+        """A bit for each place, in hexadecimal digits. Empty if there is none."""
+        trained = (self._pushed | self._blocked) - self._moved
+        self._moved.update(weight for weight in trained if digest(weight.data) != self._places[weight][1])
+        bits = sum(1 << self._places[weight][0] for weight in trained - self._moved)
+        return f"{bits:x}" if bits else ""
+
+    def resume(self, encoded: str) -> None:
+        """Once the model holds the checkpoint's weights."""
+        self._zeros = [weight for weight in self._zeros if not weight.detach().any()]
+        self._blocked = {weight for weight, (number, _) in self._places.items() if _bits([encoded]) >> number & 1}
+
+
 class RestingInPasses:
     """All sites find the same places in the average. If it has trained nowhere, it says nothing, and none rests."""
 
-    def __init__(self, model: nn.Module, average: State, initial: State) -> None:
-        places = _places(model)
-        resting = [at for at in places if np.array_equal(average[at.name][at.row], initial[at.name][at.row])]
+    def __init__(self, model: nn.Module, average: State, initial: State, unmoved: Iterable[str] = ()) -> None:
+        """`unmoved` has each contributor's `Unmoved`."""
+        places, trained = _places(model), _bits(unmoved)
+        others = (at for number, at in enumerate(places) if not trained >> number & 1)
+        resting = [at for at in others if np.array_equal(average[at.name][at.row], initial[at.name][at.row])]
         self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
         self.statistics: set[str] = set()  # of the BatchNorm layers that training kept in eval mode
         for path, norm in model.named_modules() if len(resting) < len(places) else ():
@@ -83,6 +129,10 @@ class RestingInPasses:
     def restore(self) -> None:
         for place, values in self._held:
             place.values.copy_(to_torch(values))
+
+
+def _bits(encoded: Iterable[str]) -> int:
+    return reduce(or_, (int(each or "0", 16) for each in encoded), 0)
 
 
 def digest(tensor: Tensor) -> bytes:

@@ -32,6 +32,7 @@ class Trained:
     left_out: int = 0  # rows whose targets are outside `target_range`
     own_scores: OwnScores | None = None
     class_means: bytes = b""
+    unmoved: str = ""  # see `learning.resting.Unmoved`
 
 
 @dataclass(frozen=True)

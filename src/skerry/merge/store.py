@@ -137,6 +137,7 @@ class Store:
             trained.left_out,
             trained.own_scores,
             trained.class_means,
+            unmoved=trained.unmoved,
         )
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})

@@ -5,7 +5,6 @@ One that acts in an optimizer of the user's own, or after any step of the first 
 tensor that it keeps changing to the same value.
 """
 
-from collections import Counter
 from collections.abc import Mapping
 from contextlib import ExitStack
 
@@ -21,6 +20,8 @@ from skerry.trainer.shadows import Shadows
 
 SHADOWED_BATCHES = 31
 SAME, REPEATS = 1e-6, 3  # of a measure, which rounding may leave; and how often in a row it must come again
+REPEATS_BY_LOT = 32
+AGAIN = 0.25  # of the values that are made small. A bound on one side takes a half, by lot
 
 
 class Bounds:
@@ -32,7 +33,8 @@ class Bounds:
         self._seen: dict[Tensor, tuple[Tensor, Tensor]] = {}  # what the loop last made of each measure, and how often
         self._left: dict[Tensor, Tensor] = {}  # all measures, after its last change
         self._goes_back = False  # to earlier weights, which in a lone value looks like a bound
-        self._batches, self._shrunk = 0, Counter[Tensor]()
+        self._repeats = REPEATS
+        self._batches, self._shrunk = 0, dict[Tensor, Tensor]()  # the values that were last made small
         self._shadows: Shadows | None = None
         self._open, self._random = ExitStack(), torch.Generator()
 
@@ -52,12 +54,20 @@ class Bounds:
         self._close()
 
     def _close(self) -> None:
-        """Once is no habit: a loop may reset some weights."""
+        """A bound holds the same values again. A loop may reset some weights once, and others later."""
         self._open.close()
         shadows, self._shadows = self._shadows, None
-        if shadows:
-            self._shrunk.update(each for each in self.names if shadows.has_shrunk(each.detach()))
-            self.found = next((self.names[each] for each, times in self._shrunk.items() if times > 1), self.found)
+        for weight, name in reversed(self.names.items()):
+            if shadows and (shrunk := shadows.shrunk(weight.detach())).any():
+                if weight in self._shrunk and (shrunk & self._shrunk[weight]).sum() > AGAIN * shrunk.sum():
+                    self.found = name
+                self._shrunk[weight] = shrunk
+
+    def note_return(self, weight: Tensor, stepped: Tensor, unstepped: Tensor) -> None:
+        """A loop that gives unlike values their last ones back undoes steps, and so hits an extreme by chance."""
+        changed = (values := weight.detach()) != stepped
+        if values[changed].equal(unstepped[changed]) and len(torch.unique(values[changed])) > 2:
+            self._repeats = REPEATS_BY_LOT
 
     def note(self, before: Mapping[Tensor, Tensor]) -> None:
         """Takes the earlier values of the weights that the loop has just changed."""
@@ -70,7 +80,7 @@ class Bounds:
             self._seen[weight] = torch.where(is_moved | last.isnan(), now, last), repeats
             is_back = weight in self._left and now.allclose(self._left[weight], SAME, 0)
             self._left[weight] = now
-            if (is_moved & (repeats >= REPEATS)).any():
+            if (is_moved & (repeats >= self._repeats)).any():
                 held[self.names[weight]] = is_back
             self._goes_back |= is_back and bool(((weight > weight.min()) & (weight < weight.max())).any())
         self.found = next((name for name, is_back in held.items() if not (is_back and self._goes_back)), self.found)

@@ -27,6 +27,7 @@ class Feed:
 
     def __init__(self, *, exact: bool = True, planned_updates: int | None = None) -> None:
         self.on_replay: Callable[[], None] = lambda: None  # for each batch that is discarded
+        self.on_epoch: Callable[[int], None] = lambda _: None  # before each, with its number over all restarts
         self._planned_updates = planned_updates
         self.drawn = 0  # over all restarts, including batches whose steps were rolled back
         self.updates = 0  # of the plan's that are over, likewise
@@ -87,7 +88,12 @@ class Feed:
         if self._epoch_start is not None:
             yield from self._counted(random.read(self._replay(loader, rows, self._epoch_start)))
         while True:
-            self._epoch_start = {**random.state, "loader": [g.get_state() for g in _generators(loader)]}
+            self.on_epoch(number := _number(self._epoch_start) + 1 if self._epoch_start else 0)
+            self._epoch_start = {
+                **random.state,
+                "number": number,
+                "loader": [g.get_state() for g in _generators(loader)],
+            }
             self._epoch_start["epochs"] = [getattr(owner, name) for owner, name in _epoch_counts(loader)]
             self._drawn_in_epoch = 0
             yield from self._counted(random.read(one_epoch(loader, rows)))
@@ -100,6 +106,7 @@ class Feed:
             yield batch
 
     def _replay(self, loader: Iterable[Batch], rows: float, start: dict[str, Any]) -> Iterator[Batch | Exception]:
+        self.on_epoch(_number(start))
         for generator, state in zip(_generators(loader), start["loader"], strict=False):
             generator.set_state(state)
         for (owner, _), epoch in zip(_epoch_counts(loader), start.get("epochs", ()), strict=False):
@@ -108,6 +115,11 @@ class Feed:
         for _ in itertools.islice(batches, self._drawn_in_epoch):
             self.on_replay()
         yield from batches
+
+
+def _number(start: dict[str, Any]) -> int:
+    """Of an epoch. Up to 0.9.0, only its samplers' counts were kept."""
+    return int(start.get("number", max(start.get("epochs", ()), default=0)))
 
 
 def one_epoch(loader: Iterable[Batch], rows: float = math.inf) -> Iterator[Batch | Exception]:

@@ -73,6 +73,7 @@ class Constraints:
         self.habit: str | None = None  # the name of a weight that has been changed again and again
         self._model, self._is_found, self.changes = model, False, 0
         self._sums, self._before = torch.empty(0), list[Tensor]()
+        self._earlier: list[Tensor] = []  # as they were measured the time before
 
     def __bool__(self) -> bool:
         return self._is_found
@@ -85,11 +86,14 @@ class Constraints:
 
     def compare(self) -> None:
         """With the weights as they were last measured, which it then lets go."""
-        before, self._before = self._before, []
+        before, earlier = self._before, dict(zip(self.weights, self._earlier, strict=False))
+        self._before, self._earlier = [], before
         self._is_found = self._is_found or not _sums(self.weights).equal(self._sums)
         changed = {now: old for now, old in zip(self.weights, before, strict=False) if _has_changed(now, old)}
         self.changes += bool(changed)
         if changed := {now: old for now, old in changed.items() if self.bounds.names[now] not in self._self_bounding}:
+            for weight in changed.keys() & earlier.keys():
+                self.bounds.note_return(weight, changed[weight], earlier[weight])
             self.bounds.note(changed)
             self.habit = self.bounds.names[next(iter(changed))] if self.changes > REPEATS else None
 

@@ -1,17 +1,23 @@
-"""Lets the settings of an optimizer be mended in mid-run.
+"""Lets the settings of an optimizer or a scheduler be mended in mid-run.
 
 A checkpoint records them twice: as the program built them, and as training has left them. What the next program builds
 differently is a mend, and wins.
 """
 
 import copy
-from collections.abc import Mapping
+import warnings
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from skerry.trainer.optimizers import nest_of
+from skerry.trainer.schedules import children
+
+# Neither a scheduler's place, nor a setting that only bears on later steps, calls for a replay.
+_NO_SHAPE = {"last_epoch", "_step_count", "_last_lr", "base_lrs", "lr_lambdas", "gamma", "step_size", "milestones"}
+_SHAPE_IN_GROUPS = "max_lr", "min_lr", "max_momentum", "base_momentum"
 
 
 class Built:
@@ -23,10 +29,54 @@ class Built:
             for name, each in optimizers.items()
         }
         self._earlier: dict[str, Any] = {}
+        self._schedulers: dict[str, dict[str, LRScheduler]] = {}  # by optimizer and name; none that follows a metric
+
+    def show_first_rates(self) -> None:
+        """Until the loop begins, so that a scheduler that is built meanwhile starts as it did at first."""
+        for group, built in zip(self._optimizers[""].param_groups, self.record[""]["groups"], strict=False):
+            group.update(copy.deepcopy({key: built[key] for key in built.keys() & {"lr"}}))
 
     def note_schedulers(self, items: Mapping[str, object]) -> None:
         states = {name: each.state_dict() for name, each in items.items() if isinstance(each, LRScheduler)}
         self.record |= copy.deepcopy(states)
+        for name, optimizer in self._optimizers.items():
+            own = self._schedulers[name] = {
+                key: each
+                for key, each in items.items()
+                if isinstance(each, LRScheduler)
+                and not isinstance(each, ReduceLROnPlateau)
+                and getattr(each, "optimizer", None) in nest_of(optimizer)
+            }
+            groups = optimizer.param_groups[: len(self.record[name]["groups"])]
+            self.record[name]["shapes"] = {key: _shape(states[key]) for key in own}
+            self.record[name]["peaks"] = repr([list(map(group.get, _SHAPE_IN_GROUPS)) for group in groups if own])
+
+    def replay_mended(
+        self, saved: Mapping[str, Any], position: Callable[[LRScheduler], int | None]
+    ) -> tuple[set[str], dict[Optimizer, list[dict[str, Any]]]]:
+        """Steps schedules of another shape from their start to their place: torch computes each rate from the last.
+
+        Returns their names, and the settings that their optimizers have reached.
+        """
+        replayed, reached = set[str](), {}
+        for name, optimizer in self._optimizers.items():
+            then, now, own = self._earlier.get(name, {}), self.record[name], self._schedulers[name]
+            is_mended = any(then.get(key, now[key]) != now[key] for key in ("shapes", "peaks"))
+            is_mended &= len(optimizer.param_groups) == len(now["groups"])  # or some have no first rate
+            parts = (each for outer in own.values() for each in (outer, *children(outer)))
+            if not (is_mended and all(type(each).__module__.startswith("torch.optim.") for each in parts)):
+                continue
+            due = {
+                each: (position(each) or _place(saved[key])) - _place(each.state_dict())
+                for key, each in own.items()
+                if key in saved and _place(saved[key])
+            }
+            with warnings.catch_warnings(action="ignore"):  # that the optimizer has not stepped
+                for step in range(max(due.values(), default=0)):
+                    for each in (each for each, steps in due.items() if step < steps):
+                        each.step()
+            replayed, reached[optimizer] = replayed | own.keys(), settings_of(optimizer)
+        return replayed, reached
 
     def mend_optimizers(self, saved: dict[str, Any]) -> None:
         """In what a checkpoint holds beside the weights."""
@@ -38,15 +88,28 @@ class Built:
     def mended_extra(self, name: str, saved: Any) -> Any:
         if name in self._optimizers or name not in self._earlier.keys() & self.record.keys():
             return saved
-        return _with_rates(saved, _merged(saved, self._earlier[name], self.record[name]))
+        mended = _merged(saved, self._earlier[name], self.record[name])
+        scheduler = next((own[name] for own in self._schedulers.values() if name in own), None)
+        return mended if scheduler is None else _in_shape(scheduler, saved, mended)
 
 
-def _with_rates(saved: dict[str, Any], mended: dict[str, Any]) -> dict[str, Any]:
-    """A schedule keeps its shape: many compute each rate from the last, and another shape can multiply it."""
-    state = saved | {key: mended[key] for key in saved.keys() & {"base_lrs"}}
-    if "_schedulers" in saved:
-        state["_schedulers"] = list(map(_with_rates, saved["_schedulers"], mended["_schedulers"]))
+def _in_shape(scheduler: LRScheduler, saved: dict[str, Any], mended: dict[str, Any]) -> dict[str, Any]:
+    """Without a replay, a schedule of torch's keeps its shape, since another one can multiply the rate."""
+    if not type(scheduler).get_lr.__module__.startswith("torch.optim."):
+        return mended
+    state = saved | {key: mended[key] for key in saved.keys() & _NO_SHAPE}
+    if len(saved.get("_schedulers", ())) == len(nested := children(scheduler)) > 0:
+        state["_schedulers"] = list(map(_in_shape, nested, saved["_schedulers"], mended["_schedulers"]))
     return state
+
+
+def _shape(state: dict[str, Any]) -> str:
+    own = {key: value for key, value in state.items() if key not in _NO_SHAPE}
+    return repr(own | {"_schedulers": list(map(_shape, state.get("_schedulers", ())))})
+
+
+def _place(state: dict[str, Any]) -> int:
+    return int(state.get("last_epoch") or max(map(_place, state.get("_schedulers", ())), default=0))
 
 
 def settings_of(optimizer: Optimizer) -> list[dict[str, Any]]:

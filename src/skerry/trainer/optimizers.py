@@ -41,6 +41,7 @@ class OptimizerWatch:
         self.skipped = False  # a gradient of the current batch was not finite, and was left out
         self.unstepped = 0  # batches since an optimizer last stepped
         self.before_step: Callable[[list[Tensor]], None] = lambda _: None  # gets parameters that have their gradients
+        self.before_update: Callable[[Optimizer], None] = lambda _: None  # before a step that moves the weights
         self._named, self._weights = set(named), set(model.parameters())
         self._scalers = scalers_of(model)
         self._watched: dict[Optimizer, _Watched] = {}
@@ -127,6 +128,8 @@ class OptimizerWatch:
             self.skipped |= not watched.mean.add(copy=True)
             if is_due:
                 watched.mean.release()
+        if is_due:
+            self.before_update(optimizer)
         self.constraints.bounds.before_step(optimizer, moves=is_due or callable(closure))
         return args, kwargs
 

@@ -25,6 +25,7 @@ UNSAVED = (
     'Name their module and its optimizer in skerry.join: extra={"critic": critic, "its optimizer": critic_optimizer}'
 )
 SOME = 0.1  # of the values that a step moved. Fewer may agree by chance, and a clamp may change the rest
+RESCALINGS = 4  # in a row, which in a few values are no chance
 
 
 class Outsiders:
@@ -57,11 +58,15 @@ class Outsiders:
         self._refuses = not trainee.steps  # unless its checkpoint says otherwise
         starts: Any = WeakTensorKeyDictionary()  # of the current step
         made: Any = WeakTensorKeyDictionary()  # the batch of the last step, and its values: NaN where it moved none
+        rescalings: Any = WeakTensorKeyDictionary()  # in a row
 
         def before(optimizer: Optimizer, *_: object) -> None:
             for weight in self._unknown_in(optimizer):
                 batch, values = made.get(weight, (trainee.feed.drawn, None))
-                if batch == trainee.feed.drawn or not _still_has(weight, values):
+                if is_later := batch != trainee.feed.drawn:
+                    is_rescaled = _is_rescaled(weight, values) and not _is_rescaled(weight, starts[weight])
+                    rescalings[weight] = (rescalings.get(weight, 0) + 1) * is_rescaled
+                if not (is_later and (_still_has(weight, values) or rescalings[weight] >= RESCALINGS)):
                     starts[weight] = weight.detach().clone()
                     continue
                 if not self._is_in_a_state(weight):
@@ -69,11 +74,11 @@ class Outsiders:
                         raise UnfitTraining(UNSAVED)
                     on_problem(UNSAVED)
                 self._held.add(weight)
-                del made[weight]
+                del made[weight], starts[weight]
 
         def after(optimizer: Optimizer, *_: object) -> None:
             for weight in self._unknown_in(optimizer):
-                if (start := starts.pop(weight, None)) is not None:
+                if (start := starts.get(weight)) is not None:
                     made[weight] = trainee.feed.drawn, weight.detach().where(weight != start, torch.nan)
 
         with register_optimizer_step_pre_hook(before), register_optimizer_step_post_hook(after):
@@ -92,3 +97,14 @@ class Outsiders:
 
 def _still_has(weight: Tensor, made: Tensor) -> bool:
     return weight.shape == made.shape and int((weight == made.to(weight)).sum()) > SOME * int(made.isfinite().sum())
+
+
+def _is_rescaled(weight: Tensor, earlier: Tensor) -> bool:
+    """Whether it is those values times one factor, or one for each row or column."""
+    if weight.shape != earlier.shape or weight.numel() < 2:
+        return False
+    factors = (weight.detach() / earlier.to(weight)).reshape(len(weight), -1)
+    factors = factors.where(factors.isfinite() & (factors != 0), torch.nan)
+    tolerance = 4 * torch.finfo(weight.dtype).eps
+    gaps = ((lines[1:] / lines[:-1] - 1).abs() for lines in (factors, factors.T))
+    return any(2 * (each <= tolerance).sum() > each.isfinite().sum() for each in gaps)

@@ -52,7 +52,7 @@ from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import Schedules
+from skerry.trainer.schedules import Schedules, length_of
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import thawed
@@ -71,8 +71,11 @@ class Run(Recording):
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self.least_steps = site_updates(bundle.plan, trainee.rows) or 0  # if the site is up throughout
         self.driven_schedules: dict[LRScheduler, int] = {}  # an adapter knows their lengths
+        self.on_epoch: Callable[[int], None] = lambda _: None  # an adapter tells the samplers its number
+        trainee.feed.on_epoch = lambda number: self.on_epoch(number)
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._optimizers.before_step = trainee.shocks.before_step
+        self._optimizers.before_update = lambda optimizer: trainee.unmoved.before_step(optimizer)
         self._bundle, self._link = bundle, link
         self.intake = Intake(bundle, trainee, loss)
         checkpoints = Checkpoints.of(bundle, link.emit)
@@ -234,7 +237,7 @@ class Run(Recording):
         if self._has_begun:
             return
         self._has_begun = True
-        self._trainee.enter_loop()
+        self._trainee.enter_loop(self._position_of)
         if self._lacks_rows:
             self._give_up_on_rows()
         elif not self._frozen:
@@ -244,6 +247,10 @@ class Run(Recording):
                 self._trainee.mixer.scales.check_anew()
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
+
+    def _position_of(self, scheduler: LRScheduler) -> int | None:
+        length = self.driven_schedules.get(scheduler) or (self._plan.training.updates and length_of(scheduler))
+        return min(length - 1, int(self.progress * length)) if length else None
 
     def _check_constraints(self) -> None:
         constraints = self._optimizers.constraints

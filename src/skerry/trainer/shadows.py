@@ -67,8 +67,9 @@ class Shadows(TorchDispatchMode):
             self._derived.update(each.untyped_storage() for each in filter(_is_plain, results))
         return result
 
-    def has_shrunk(self, weight: Tensor) -> bool:
-        return self._follows_from_weights(weight) and bool((self.of(weight).abs() < WIDEST).any())
+    def shrunk(self, weight: Tensor) -> Tensor:
+        """Which of its values are no longer huge."""
+        return (self.of(weight).abs() < WIDEST) & self._follows_from_weights(weight)
 
     def _follows_from_weights(self, values: Any) -> bool:
         return self._covers(values) or (_is_plain(values) and values.untyped_storage() in self._derived)

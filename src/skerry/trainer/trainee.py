@@ -19,6 +19,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
+from skerry.learning.resting import Unmoved
 from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
@@ -126,6 +127,7 @@ class Trainee:
 
     def end_update(self) -> None:
         """One without a step has not begun, so a restart makes up for the batches of data that had gone."""
+        self.unmoved.end_update()
         if self._before_update and self.steps > self._before_update.steps:
             self._before_update = None
 
@@ -152,7 +154,7 @@ class Trainee:
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
-        label = replace(label, left_out=self.left_out.rows, own_scores=self.own_scores())
+        label = replace(label, left_out=self.left_out.rows, unmoved=self.unmoved.encode(), own_scores=self.own_scores())
         label = replace(label, class_means=self.class_means.encoded(mixer.scales.of_batches, self.rows))
         rest = {
             "optimizer": self._optimizer.state_dict(),
@@ -191,13 +193,17 @@ class Trainee:
             if self.habits and rest.get("habits"):
                 self.habits.load_state_dict(rest["habits"])
             self._loop_state = {**rest["loop"], "settings": settings_of(self._optimizer)}
+            self._built.show_first_rates()
 
     def recall_readings(self, rest: Mapping[str, Any]) -> None:
         for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
             each.load_state_dict(state)
 
-    def enter_loop(self) -> None:
-        """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
+    def enter_loop(self, position: Callable[[LRScheduler], int | None] = lambda _: None) -> None:
+        """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots.
+
+        `position` says where a schedule is to be, if it follows the run's progress.
+        """
         if self._plan.gossip.rounds and _devices(self.model) != self._devices:
             raise BadInput("The model has moved to another device since skerry.join. Move it before you call join.")
         for name, optimizer in self._named_optimizers().items():
@@ -207,9 +213,11 @@ class Trainee:
         self._built.note_schedulers(self._extra)
         if (saved := self._loop_state) is not None:
             self._loop_state = None
-            for name in self._extra.keys() & saved["extra"].keys():
+            replayed, reached = self._built.replay_mended(saved["extra"], position)
+            for name in self._extra.keys() & (saved["extra"].keys() - replayed):
                 _restore(self._extra[name], self._built.mended_extra(name, saved["extra"][name]))
-            _apply(saved["settings"], self._optimizer)
+            for optimizer, settings in ({self._optimizer: saved["settings"]} | reached).items():
+                _apply(settings, optimizer)
             set_random_state(saved["random"])
 
     @property
@@ -246,7 +254,9 @@ class Trainee:
         load_state(self.model, self._initial())
         self.steps = 0
         self._before_update = None
-        self.soundness = Soundness(self.model, self._plan.layout)
+        self.soundness, self.unmoved = Soundness(self.model, self._plan.layout), Unmoved(self.model)
+        if isinstance(self._optimizer, FleetSGD):
+            self._optimizer.before_step = self.unmoved.before_step
         plan, others, site = self._plan, self._extra.values(), self._profile.site
         self.mixer = Mixer(
             plan.gossip,
@@ -272,6 +282,7 @@ class Trainee:
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         self._peers, self._met = checkpoint.label.peers | self._peers, checkpoint.label.met | self._met
         load_state(self.model, checkpoint.weights)
+        self.unmoved.resume(checkpoint.label.unmoved)
         self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:
             return {}

@@ -6,7 +6,7 @@ share is a function of the hand-over and the totals alone, so a site that is beh
 """
 
 import math
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
@@ -59,11 +59,14 @@ class Aligner:
         seed: int,
         sites: int = 0,
         pretrained: bool = False,
+        unmoved: Collection[str] = (),
         shared: SharedModel | None = None,
     ) -> None:
         self.round = 0  # the passes of this turn that have been applied
         self._plan, self._rows, self._is_sharing = plan, rows, shared is not None
-        self._shared = shared or SharedModel(plan, model, average, initial, seed, sites=sites, pretrained=pretrained)
+        self._shared = shared or SharedModel(
+            plan, model, average, initial, seed, sites=sites, pretrained=pretrained, unmoved=unmoved
+        )
         self._remainders: Remainders | None = None
         self._sent: list[bytes] = []
         self._has_sent_gradients = self._has_sent_reading = False

@@ -1,6 +1,6 @@
 """The model that every member of a turn holds. It is a function of the hand-over and the turn's totals alone."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -89,6 +89,7 @@ class SharedModel:
         *,
         sites: int = 0,
         pretrained: bool = False,
+        unmoved: Collection[str] = (),
     ) -> None:
         self._is_pretrained, self._sites, self._lacks_a_site = pretrained, sites, False
         self.model, self.settings, self._plan, self._seed, self._average = model, plan.settings, plan, seed, average
@@ -98,7 +99,7 @@ class SharedModel:
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
         self._norm = Norm(self.parameters.values(), self._masks.values())
         self._teachers = teachers_of(self._layout, average, initial)
-        self.resting, self._spectral = RestingInPasses(model, average, initial), SpectralNorms(model)
+        self.resting, self._spectral = RestingInPasses(model, average, initial, unmoved), SpectralNorms(model)
         self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
         self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model, self.resting.statistics)
         self._best: dict[str, Tensor] = {}

@@ -36,3 +36,11 @@ def is_trusted(site: str, average: Manifest, *, has_raw_readings: bool) -> bool:
 
 def _was_refused(site: str, average: Manifest) -> bool:
     return any(entry.site == site and entry.reason.startswith(REFUSED_READINGS) for entry in average.excluded)
+
+
+def unmoved_in(bundle: Bundle) -> set[str]:
+    """What the average's contributors train and had yet to move."""
+    with suppress(OSError, BadInput):
+        if average := patiently(lambda: read_manifest(bundle.average_path)):
+            return {entry.unmoved for entry in average.contributors}
+    return set()

@@ -19,7 +19,7 @@ from skerry.merge.align.trainer_port import Again, Begin, End, Errand, Load, Off
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
-from skerry.trainer.aligning.admission import is_admitted
+from skerry.trainer.aligning.admission import is_admitted, unmoved_in
 from skerry.trainer.aligning.judging import Gradients, judge
 from skerry.trainer.aligning.loop_outputs import Hook
 from skerry.trainer.aligning.visiting import Visitor
@@ -150,6 +150,7 @@ class Follower:
             seed=plan.seed,
             sites=len(plan.sites),
             pretrained=plan.parent is not None,
+            unmoved=unmoved_in(self._bundle),
         )
 
     def _average(self) -> State:

@@ -17,6 +17,7 @@ from skerry.tasks.model import load_state
 from skerry.tasks.projection import bounded_in_raw_units
 from skerry.tensors import correction
 from skerry.tensors.state import State
+from skerry.trainer.aligning.admission import unmoved_in
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
@@ -36,7 +37,8 @@ class Visitor:
         model.zero_grad()
         load_state(model, average)
         teachers = teachers_of(plan.layout, average, initial := initial_weights(bundle))
-        self._replica = Replica(model, settings.side, teachers, RestingInPasses(model, average, initial))
+        resting = RestingInPasses(model, average, initial, unmoved_in(bundle))
+        self._replica = Replica(model, settings.side, teachers, resting)
         self._member: Member | None = None
         if isinstance(gradients, TaskGradients):
             source: Source | None = TaskSource(gradients, model, bundle.index, training.metric)
