@@ -7,6 +7,7 @@ from skerry.formats.tally import Tally
 from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import SiteError
 from skerry.merge.seal.verdict import FORGETS, verdict
+from tests.merge.test_likeness import usual_means
 from tests.merge.test_verdict import BALANCED, ROWS, fleet, recalls
 
 ONLY_GOSSIPED = {"weight": 0, "rows": ROWS, "traced": ROWS}
@@ -76,7 +77,12 @@ def test_a_gain_is_clear_only_if_it_covers_an_absent_sites_fall_from_a_perfect_s
     assert found.is_clear == is_clear
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site with readings of its own gives the same sums")
-def test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others():
+NO_MEANS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one with readings of its own gives those sums")
+
+
+@pytest.mark.parametrize("has_means", [True, pytest.param(False, marks=NO_MEANS)])
+def test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others(has_means):
     """As in the audit's `align-latecomer`."""
-    assert verdict(recalls([500] * 8, 0.865, 0.937, 5), None, fleet(5, 1, EVEN, EVEN, own_scores=OwnScores(90))).ships
+    sites = fleet(5, 1, EVEN, EVEN, own_scores=OwnScores(90))
+    sites = [each._replace(class_means=usual_means(site) * has_means) for site, each in enumerate(sites)]
+    assert verdict(recalls([500] * 8, 0.865, 0.937, 5), None, sites).ships

@@ -72,5 +72,7 @@ class Hearing:
                 has_gossiped=gossips,
                 is_unread=site in unread,
                 has_gap=site in with_gaps,
+                class_means=record.class_means if record else b"",
+                is_gone=site >= len(self._regions),
             )
         return found

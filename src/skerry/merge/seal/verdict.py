@@ -12,6 +12,7 @@ the others can show it. So the gain has to cover a bound, both for the absent si
 - Readings. Such a site may lose all that it has taught the fleet, but only if no judge is like it. If a few sites go
   missing at random, the chance of that is about LONE_SITES / judges. The more are away, the less random that is, so it
   is at least their share of the weight. For a whole region it is 1. It has taught no more than its own model got right.
+  If it has recorded where its rows of each class lie, `likeness` says how far the judges are like it.
 - Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
   the absent hold more of that class than the judges, so a class that they alone have is lost in full.
 
@@ -39,6 +40,7 @@ from skerry.formats.setbacks import CLASS_POINTS
 from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import LEARNED, Paired, Withheld
+from skerry.merge.seal.likeness import Judges
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
@@ -54,6 +56,7 @@ LACKING = 0.25  # of a class's share of other rows, under which a few rows do no
 
 LONE_SITES = 4  # among no more, each may be alone in what it knows
 USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
+ROUNDED_AWAY = 0.25  # of its rows may have a flag down, where a site says that all have it up
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
 SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
 _BALANCED = Metric.named("balanced_accuracy")
@@ -73,6 +76,8 @@ class Standing(NamedTuple):
     has_gossiped: bool = True  # so its own model knew what the others taught
     is_unread: bool = False  # it could not read some of the rows that judge, and may yet
     has_gap: bool = False  # or it could not check something else
+    class_means: bytes = b""  # see `formats.class_means`
+    is_gone: bool = False  # a salvage goes without it, so it was never to score
 
 
 class Verdict(NamedTuple):
@@ -106,7 +111,8 @@ def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], re
     def could_turn(away: Sequence[bool]) -> bool:
         return any(away) and _readings_margin(witness, chosen, sites, away, either_way=True) < 0
 
-    is_open = could_turn([not each.has_scored or each.is_unread for each in sites]) or (gains and not is_covered)
+    is_open = could_turn([not (each.has_scored or each.is_gone) or each.is_unread for each in sites])
+    is_open |= gains and not is_covered
     troubles = {BREAKS: _lost_margin(sums, witness, chosen) < 0, UNCOVERED: not is_covered, FORGETS: not is_kept}
     trouble = next(filter(troubles.get, troubles), None) if gains or troubles[BREAKS] else None
     if gains and not trouble:
@@ -244,7 +250,23 @@ def _readings_margin(
     lone = max(shares.sum(), LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
     gain, most, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
     gain = abs(gain) if either_way else max(0.0, gain)
-    return float((1 - shares.sum()) * gain + slight - most * (stakes * shares) @ np.where(is_apart, 1, lone))
+    risks = np.where(is_apart, 1, lone)
+    risks = risks if either_way else _by_likeness(sums, sites, away, risks)
+    return float((1 - shares.sum()) * gain + slight - most * (stakes * shares) @ risks)
+
+
+def _by_likeness(sums: Withheld, sites: Sequence[Standing], away: Sequence[bool], chances: Floats) -> Floats:
+    """Where a site has recorded its means, they take the place of the chance that no judge is like it."""
+    known = [at for at, each in enumerate(sites) if away[at] and each.class_means and each.classes]
+    if not ((tally := sums.tally) and sums.class_rows and known):
+        return chances
+    mixes = np.array([decode_shares(each.classes, len(tally.sums[0])) for each in sites])
+    if tally.kind == "flags":
+        mixes = np.stack([(1 - mixes[:, 0]).clip(ROUNDED_AWAY), mixes[:, 0]], 1)
+    rows, risks = mixes * [[each.weight] for each in sites], chances.copy()
+    judges = Judges((rows[at], each.class_means) for at, each in enumerate(sites) if each.has_scored)
+    risks[known] = [judges.at_risk(sites[at].class_means, rows[at], rows.sum(0), chances[at]) for at in known]
+    return risks
 
 
 def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool]) -> float:

@@ -1,0 +1,85 @@
+"""What an absent site's recorded means do to the verdict, with made-up sums and the means of real rows."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import torch
+
+from skerry.formats.class_shares import encode_shares
+from skerry.learning.statistics.class_means import ClassMeans
+from skerry.learning.statistics.panel import STANDARD
+from skerry.merge.seal.verdict import UNCOVERED, Standing, verdict
+from tests.merge.test_verdict import ROWS, recalls
+
+CLASSES = 8
+
+
+def normal(seed, *shape):
+    return torch.randn(shape, generator=torch.Generator().manual_seed(seed))
+
+
+def rows_of(site, own_share=0.0, offset=0.0):
+    """That share of a site's rows has centres of its own."""
+    labels, is_own = torch.arange(ROWS) % CLASSES, torch.arange(ROWS)[:, None] < own_share * ROWS
+    centres = torch.where(is_own, normal(1000 + site, CLASSES, 16)[labels], normal(0, CLASSES, 16)[labels])
+    return centres + offset * normal(2000 + site, 16) + normal(3000 + site, ROWS, 16), labels
+
+
+def means_of(rows):
+    (means := ClassMeans(48, 16)).see(rows)
+    return means.encoded(lambda _: STANDARD, ROWS)
+
+
+@cache
+def usual_means(site):
+    return means_of(rows_of(site))
+
+
+def standing(rows, is_there):
+    classes = encode_shares(np.bincount(rows[1]) / ROWS)
+    return Standing(ROWS, is_there, is_there, classes, class_means=means_of(rows))
+
+
+def decided(judges, absent, gain=0.07, copies=1):
+    sites = [standing(each, True) for each in judges] + [standing(each, False) for each in absent]
+    return verdict(recalls([500 * copies] * CLASSES, 0.86, 0.86 + gain, len(judges) * copies), None, sites * copies)
+
+
+@pytest.mark.parametrize(("judges", "absent", "offset"), [(3, 1, 0), (8, 4, 0), (5, 1, 0.2)])
+def test_a_moderate_gain_ships_where_the_absent_differ_no_more_than_the_judges_do(judges, absent, offset):
+    sites = [rows_of(site, offset=offset) for site in range(judges + absent)]
+    assert decided(sites[:judges], sites[judges:]).ships
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pytest.param(rows_of(5, own_share=1), id="readings of its own"),
+        pytest.param(rows_of(5, own_share=0.4), id="in some rows"),
+        pytest.param((rows_of(5)[0], (rows_of(5)[1] + 1) % CLASSES), id="other labels"),
+        pytest.param((3 * rows_of(5)[0], rows_of(5)[1]), id="another unit"),
+    ],
+)
+def test_it_does_not_ship_past_a_site_that_is_unlike_them(rows):
+    assert decided([*map(rows_of, range(5))], [rows]).trouble == UNCOVERED
+
+
+def test_nor_where_every_site_has_readings_of_its_own():
+    *judges, absent = (rows_of(site, own_share=0.5) for site in range(6))
+    assert decided(judges, [absent]).trouble == UNCOVERED
+
+
+def test_nor_where_means_cannot_tell_the_classes_apart():
+    *judges, absent = ((normal(site, ROWS, 16), rows_of(site)[1]) for site in range(6))
+    assert decided(judges, [absent]).trouble == UNCOVERED
+
+
+@pytest.mark.parametrize(("own_share", "ships"), [(0, True), (1, False)])
+def test_30_sites_of_600_that_no_judge_is_like_are_not_taken_for_a_sample_of_them(own_share, ships):
+    assert decided([*map(rows_of, range(19))], [rows_of(19, own_share)], gain=0.01, copies=30).ships == ships
+
+
+def test_a_salvage_that_shows_no_gain_does_not_blame_the_sites_that_it_goes_without():
+    sites = 6 * [Standing(ROWS, True, True)] + 4 * [Standing(0, False, False, rows=ROWS, traced=ROWS, is_gone=True)]
+    assert not any(verdict(recalls([500] * CLASSES, 0.86, 0.85, 6, loss=1.1), None, sites))
