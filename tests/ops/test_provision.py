@@ -260,6 +260,9 @@ def test_a_folder_serves_one_site_and_one_node(project):
         ("plan.json", '"seed":0', '"seed":1', "was edited"),
         ("bundle.json", '"version":3', '"version":4', "format 4"),
         ("bundle.json", "}", "", "cannot be read"),
+        ("bundle.json", '"data":"', '"data":"1', "damaged"),
+        ("bundle.json", '"index":0', '"index":1', "damaged"),
+        ("bundle.json", '"target_range"', '"target_rangd"', "damaged"),
     ],
 )
 def test_a_damaged_bundle_is_refused(project, file, old, new, message):

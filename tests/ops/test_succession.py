@@ -165,3 +165,17 @@ def test_bundles_in_which_a_trial_has_run_are_not_sent_to_real_sites(project):
     assert project.bundle("north").plan.name != "real"
     project.out.rename(project.folder / "trial")
     project.provision()
+
+
+def test_wrong_bundles_delete_nothing_and_do_not_count_as_runs(run):
+    for age, name in enumerate(("dec", "jan")):
+        os.utime(work(run(name, 30 * age - 60), finishes=True).events_path, (age, age))
+    earlier = work(run("feb", -1)).path / "earlier"
+    before = [files_of(earlier / name) for name in ("dec", "jan")]
+    for name in ("typo", "draft", "rehearsal"):
+        work(run(name, 30))
+        work(run("feb", -1))
+    assert [files_of(earlier / name) for name in ("dec", "jan")] == before
+    work(run("feb", -1), finishes=True)
+    work(run("mar", 31))
+    assert {path.parent.name for path in earlier.glob("*/final.safetensors")} == {"dec", "jan", "feb"}

@@ -23,14 +23,23 @@ from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed, raise_if_of_disk
 from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
-from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
+from skerry.fleet.state_owner import (
+    CHECKPOINTS_DIR,
+    EARLIER_DIR,
+    ROWS_FILE,
+    RUN_FILES,
+    STATE_DIR,
+    StateOwner,
+    check_owner,
+    read_owners,
+)
 from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
 from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
 from skerry.fleet.state_owner import SITE_MODEL_FILE as SITE_MODEL_FILE
 from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
 from skerry.fleet.succession import is_restored_copy, make_way
 from skerry.fleet.task_folder import keep_only
-from skerry.formats.documents import Versioned, read_json
+from skerry.formats.documents import Versioned, read_file, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.formats.target_range import TargetRange
@@ -49,6 +58,13 @@ UNLISTED_DIR = "unlisted"  # takes what was found in TASK_DIR, but was not provi
 PARENT_FILE = "parent.safetensors"
 MODELS_KEPT = 3  # of earlier runs
 _COPY_AGAIN = "copy the bundle again"
+_CHECKED_IN_USE = (
+    "checksum",
+    "plan",
+    "task_files",
+    "addresses",
+    "metrics",
+)  # a wrong one fails aloud
 LOCK_FILE = "lock"
 _LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
 
@@ -100,6 +116,23 @@ class Settings(Struct, frozen=True, kw_only=True):
     target_range: TargetRange = None
     other_files: dict[str, str] = {}  # the digests of those that an operator may edit, by their names
     carries_parent: bool = False  # `provision` has put PARENT_FILE here
+    checksum: str | None = None  # None up to 0.9.0
+
+    def encode(self) -> bytes:
+        fields = msgspec.json.decode(msgspec.json.encode(self))
+        return msgspec.json.encode(fields | {"checksum": _checksum(fields)})
+
+    @classmethod
+    def decode(cls, text: bytes) -> Self:
+        settings = msgspec.json.decode(text, type=cls)
+        if settings.checksum not in (None, _checksum(msgspec.json.decode(text))):
+            raise msgspec.DecodeError("it is damaged, or was edited; `provision` makes all changes")
+        return settings
+
+
+def _checksum(fields: dict[str, object]) -> str:
+    covered = {name: value for name, value in fields.items() if name not in _CHECKED_IN_USE}
+    return blake3(msgspec.json.encode(covered, order="sorted")).hexdigest(8)
 
 
 class Bundle:
@@ -133,7 +166,7 @@ class Bundle:
                 f"{path} is not a bundle: it has no {SETTINGS_FILE}. "
                 "`skerry provision --out DIR` writes them to DIR/sites/NAME and DIR/observer"
             )
-        settings = read_json(_readable(path / SETTINGS_FILE, BUNDLE_VERSION), Settings, _COPY_AGAIN)
+        settings = read_file(_readable(path / SETTINGS_FILE, BUNDLE_VERSION), Settings.decode, _COPY_AGAIN)
         plan = read_plan(_readable(path / PLAN_FILE, PLAN_VERSION), _COPY_AGAIN)
         if plan.digest != settings.plan:
             raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
@@ -228,7 +261,7 @@ class Bundle:
             keep_or_give_up_room(self.path)
             earlier = check_owner(self.path, self._owner)
             if earlier and not self._earlier(earlier.run).exists():  # or else a backup has brought that run back
-                self._thin_out({self.plan.name, self.settings.salvages})
+                self._thin_out(earlier.run)
             make_way(self.path, self._owner)
             with suppress(OSError):  # a spare, in case the operator loses every other
                 if not (kept := self.state_dir / PLAN_FILE).exists():
@@ -241,8 +274,13 @@ class Bundle:
     def _earlier(self, run: str) -> Path:
         return self.path / EARLIER_DIR / run
 
-    def _thin_out(self, kept_whole: set[str | None]) -> None:
-        """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage."""
+    def _thin_out(self, leaving: str) -> None:
+        """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage.
+
+        If the `leaving` run is unfinished, this may be the wrong bundle, and that run must find all as it left it.
+        """
+        if not (self.final_path.exists() or leaving == self.settings.salvages):
+            return
 
         def may_be_parent(path: Path) -> bool:
             return path == found or (
@@ -254,7 +292,9 @@ class Bundle:
         for copy in filter(is_restored_copy, (self.path / EARLIER_DIR).glob("*")):  # it is no run, and ages none
             folders = [folder for folder in folders if folder != copy]
             shutil.rmtree(copy / STATE_DIR, ignore_errors=True)
-        for age, folder in enumerate((folder for folder in folders if folder.name not in kept_whole), 1):
+        age = 0  # in runs that have trained
+        for folder in (folder for folder in folders if folder.name not in (self.plan.name, self.settings.salvages)):
+            age += (folder / FINAL_FILE).exists() or any(folder.glob(f"{STATE_DIR}/{CHECKPOINTS_DIR}/*"))
             if age >= MODELS_KEPT or (folder / FINAL_FILE).exists():
                 with suppress(OSError):
                     (folder / STATE_DIR / ROWS_FILE).replace(folder / ROWS_FILE)

@@ -21,6 +21,7 @@ from skerry.formats.plan import FIRST_STAMPED_VERSION, Plan
 from skerry.storage.files import write_atomically
 
 STATE_DIR = "state"
+CHECKPOINTS_DIR = "checkpoints"  # in the state
 EARLIER_DIR = "earlier"
 EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"

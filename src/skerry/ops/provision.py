@@ -315,7 +315,7 @@ class _Bundles:
             settings = msgspec.structs.replace(settings, carries_parent=parent.write(folder, before, needs_parent))
             for name, content in common.items():
                 write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
-            write_or_link(folder / SETTINGS_FILE, msgspec.json.encode(settings))
+            write_or_link(folder / SETTINGS_FILE, settings.encode())
 
 
 def _has_run_here(folder: Path, site: str) -> bool:
