@@ -6,7 +6,14 @@
 
 **Cause.** Each site dials the addresses in its own bundle, and learns none from a caller.
 
-**Not fixed.** The manual and `doctor` now say that every site needs its new bundle. Spreading an address in greetings was considered, and not tried:
-sites may rightly reach one peer by different addresses, as through a forwarded port, and nothing says which of two bundles is right.
+**A first answer** only had the manual say that every site needs its new bundle. Sites may rightly reach one peer by different addresses, and nothing seemed to say which of two bundles is right.
+But each bundle records when it was written, all by one clock, and a wrong guess costs only a dial, since the handshake proves who answers.
 
-**Test.** `test_a_site_can_call_back_a_peer_that_has_moved`, which is expected to fail.
+**Fix.** A greeting carries the sender's address with that time, and the last eight moves that it has heard of (`net/addresses.py`). A site keeps a later address in `state/moves.json`, and dials it first.
+It dials its bundle's too if that fails or is slow, and then prefers whichever answered. The call that `doctor` asks for uses the same addresses.
+
+**What no design can mend.** Until the moved site has reached one peer, none can know where it is. It then counts as cut off, and dials them at growing intervals.
+
+**Tests.** `test_a_site_can_call_back_a_peer_that_has_moved`, and `tests/net/test_moves.py`.
+
+**Cost.** About 30 bytes in each greeting.

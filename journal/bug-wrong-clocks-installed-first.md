@@ -8,7 +8,7 @@
 
 **Fix.** Unless most of the whole cell agreed with its reading, a site reads again once a member is up whom that reading lacked.
 
-**What remains.** Clocks that are ahead, and a majority of those who are up first, still begin the merge at once. That takes about a third of a cell.
+Clocks that are ahead needed [a fix of their own](bug-clocks-ahead-begin-the-merge.md).
 
 **Test.** `test_wrong_clocks_do_not_win_by_being_installed_first`.
 

@@ -158,7 +158,6 @@ async def test_a_retired_keys_pause_does_not_shut_out_the_key_that_replaced_it(t
         assert await visit(fleet, OBSERVER, only_looks=only_looks)
 
 
-@pytest.mark.xfail(strict=True, raises=Unreachable, reason="a site dials only the address in its own bundle")
 @on_loop
 async def test_a_site_can_call_back_a_peer_that_has_moved(tmp_path):
     async with fleet_of(tmp_path) as fleet:

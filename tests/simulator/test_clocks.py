@@ -1,9 +1,13 @@
 """Stories of wall clocks that are wrong, or that step. Every one also passes the checkers."""
 
+import asyncio
+
 import pytest
 
-from simulator.plans import HOUR_S
+from simulator.plans import HOUR_S, Setting
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
+from skerry.waiting import now
 from tests.simulator.telling import DAY_S, contributors, status, story
 
 
@@ -33,6 +37,52 @@ def test_wrong_clocks_do_not_win_by_being_installed_first(sites, wrong, late):
             fleet.run_for(120)
         assert all(is_on_time(fleet, site) for site in range(sites))
         assert contributors(fleet) == set(range(sites))
+
+
+@pytest.mark.parametrize(("sites", "wrong", "late"), [(7, 3, 2), (9, 4, 3)])
+def test_clocks_that_are_ahead_do_not_begin_the_merge_by_being_installed_first(sites, wrong, late):
+    with story(sites) as (fleet, trouble):
+        for site in range(wrong):
+            trouble.shift_clock(site, DAY_S)
+        starts = [trouble.crash(site) for site in range(sites)]
+        for some in starts[:-late], starts[-late:]:
+            for start in some:
+                start()
+            fleet.run_for(300)
+        assert all(is_on_time(fleet, site) for site in range(sites))
+        assert contributors(fleet) == set(range(sites))
+
+
+def test_clocks_that_are_ahead_do_not_begin_the_merge_while_right_ones_are_down():
+    with story(5) as (fleet, trouble):
+        starts = [trouble.crash(site) for site in (3, 4)]
+        for site in (0, 1):
+            trouble.shift_clock(site, DAY_S)
+        fleet.run_for(600)
+        for start in starts:
+            start()
+        assert contributors(fleet) == set(range(5))
+
+
+def test_a_site_that_restarts_among_late_clocks_and_dead_members_merges_when_its_cell_does():
+    with story(7) as (fleet, trouble):
+        fleet.run_for(60)
+        for site in (1, 2):
+            trouble.shift_clock(site, -10 * DAY_S)
+            trouble.crash(4 + site)
+        trouble.crash(0)()
+        assert contributors(fleet) == set(range(5))
+
+
+def test_a_clock_from_before_the_provisioning_holds_nobody_back():
+    async def elapsed_s(provisioned_unix_s):
+        clock = RunClock(plan, 7, lambda: plan.start_unix_s, provisioned_unix_s)
+        clock.set([plan.start_unix_s - now() - days * DAY_S for days in (0, 0, 9, 9)])
+        return clock.elapsed_s()
+
+    plan = Setting(7).plan()
+    assert asyncio.run(elapsed_s(plan.start_unix_s - 10 * DAY_S)) < -8 * DAY_S
+    assert abs(asyncio.run(elapsed_s(plan.start_unix_s - DAY_S))) < HOUR_S
 
 
 def test_wrong_clocks_do_not_win_by_answering_first():

@@ -1,15 +1,24 @@
-"""The run's clock: the median of the cell's wall clocks, carried forward on this machine's monotonic one."""
+"""The run's clock: the median of the cell's wall clocks, carried forward on this machine's monotonic one.
+
+While members are missing, the wrong clocks may be most of those that were read. A late clock costs only time, but an
+early cutoff cannot be taken back. So the run's clock is never ahead of all the clocks that may be right.
+"""
 
 from collections.abc import Callable, Sequence
 from statistics import median_low
 
+from skerry.fleet.cells import majority
 from skerry.formats.plan import Plan
 from skerry.waiting import Signal, change, now
 
+ROUGHLY_S = 60.0  # how far apart two right clocks may be
+
 
 class RunClock:
-    def __init__(self, plan: Plan, wall_clock: Callable[[], float]) -> None:
+    def __init__(self, plan: Plan, members: int, wall_clock: Callable[[], float], provisioned_unix_s: float) -> None:
         self.wall_clock = wall_clock
+        self._earliest_unix_s = provisioned_unix_s - ROUGHLY_S
+        self._most_wrong, self._has_merge_begun = members - majority(members), False
         self.cutoff_s = plan.cutoff_s  # until an order moves it
         self._start_unix_s, self._merge_s = plan.start_unix_s, plan.duration_s - plan.cutoff_s
         self._tolerance_s = plan.link.patience_s / 2
@@ -47,17 +56,22 @@ class RunClock:
 
     def set(self, offsets_s: Sequence[float]) -> bool:
         """Take peers' wall clocks, each less our monotonic one. Returns whether that has moved the run's."""
+        earliest_s, _ = self._span_s(offsets_s)
         if self._offset_s is None:
             self._offset_s = self._own_offset_s = self.wall_clock() - now()
-        if has_moved := not self.fits(offsets_s):
-            self._offset_s = self._median_s(offsets_s)
+            has_moved = abs(earliest_s - self._offset_s) > self._tolerance_s
+        else:
+            has_moved = not self.fits(offsets_s)
+        if has_moved:
+            self._offset_s = earliest_s
         self.moved.fire()
         return has_moved
 
     def fits(self, offsets_s: Sequence[float], error_s: float = 0) -> bool:
         """A small difference is only the network's delay. Slow answers may be off by more: up to `error_s`."""
         tolerance_s = max(self._tolerance_s, error_s)
-        return self._offset_s is not None and abs(self._median_s(offsets_s) - self._offset_s) <= tolerance_s
+        earliest_s, median_s = self._span_s(offsets_s)
+        return self._offset_s is not None and earliest_s - tolerance_s <= self._offset_s <= median_s + tolerance_s
 
     def are_alike(self, offsets_s: Sequence[float], error_s: float) -> bool:
         """Whether these peers' clocks all agree with this machine's."""
@@ -67,6 +81,12 @@ class RunClock:
         self.is_doubted = True
         self.doubted.fire()
 
+    def note_merge(self, patience_s: float) -> None:
+        """A member is past the cutoff, so it cannot come too early any more."""
+        self._has_merge_begun = True
+        if self.cutoff_s - self.elapsed_s() > patience_s:
+            self.doubt()
+
     def note_step(self) -> bool:
         """Whether this machine's wall clock has jumped against its monotonic one since the last time that it did."""
         own_s = self.wall_clock() - now()
@@ -74,8 +94,12 @@ class RunClock:
             self._own_offset_s = own_s
         return has_stepped
 
-    def _median_s(self, offsets_s: Sequence[float]) -> float:
-        return median_low([self.wall_clock() - now(), *offsets_s])
+    def _span_s(self, offsets_s: Sequence[float]) -> tuple[float, float]:
+        """A time that has surely come, if most of the whole cell's clocks are right, and the median of those read."""
+        read_s = sorted([self.wall_clock() - now(), *offsets_s], reverse=True)
+        median_s, surely_wrong = median_low(read_s), sum(now() + each < self._earliest_unix_s for each in read_s)
+        may_be_ahead = 0 if self._has_merge_begun else max(0, self._most_wrong - surely_wrong)
+        return min(median_s, *read_s[: may_be_ahead + 1]), median_s
 
     def _unix_s(self) -> float:
         return self.wall_clock() if self._offset_s is None else now() + self._offset_s

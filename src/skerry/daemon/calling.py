@@ -18,6 +18,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.events import unheard
 from skerry.formats.messages import Inspect, Request
 from skerry.formats.plan import OBSERVER
+from skerry.net.addresses import AddressBook
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
 from skerry.net.transport import Handler, Parcel, Refusal, Replaced, Transport, Unreachable
@@ -94,13 +95,20 @@ class Caller:
 
 @asynccontextmanager
 async def calling(
-    bundle: Bundle, meter: Meter, handler: Handler | None = None, index: int | None = None, *, only_looks: bool = True
+    bundle: Bundle,
+    meter: Meter,
+    handler: Handler | None = None,
+    index: int | None = None,
+    *,
+    only_looks: bool = True,
+    addresses: AddressBook | None = None,
 ) -> AsyncIterator[Caller]:
     """With a handler, also listens on the bundle's own address. `index` is claimed in place of the bundle's."""
     index = bundle.index if index is None else index
+    addresses = addresses or listed_addresses(bundle)
     identity = Identity.load(bundle.identity_dir)
     transport = TcpTransport(
-        bundle.plan, index, bundle.addresses, identity, unheard, listen=handler is not None, only_looks=only_looks
+        bundle.plan, index, addresses, identity, unheard, listen=handler is not None, only_looks=only_looks
     )
     await transport.start(meter, handler or _refuse)
     try:
@@ -109,9 +117,13 @@ async def calling(
         await transport.close()
 
 
-async def call_back(bundle: Bundle, meter: Meter, peer: int) -> bytes:
+def listed_addresses(bundle: Bundle) -> AddressBook:
+    return AddressBook(bundle.addresses, bundle.settings.written_unix_s)
+
+
+async def call_back(bundle: Bundle, addresses: AddressBook, meter: Meter, peer: int) -> bytes:
     """Dials a peer afresh, which shows its `doctor` whether it can accept connections. Returns why not, or nothing."""
-    async with calling(bundle, meter) as caller:
+    async with calling(bundle, meter, addresses=addresses) as caller:
         try:
             await caller.ask(peer, PULSE, bytes)
         except Unreachable as error:

@@ -44,6 +44,7 @@ from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.formats.site_model import SiteModel
 from skerry.formats.status import Waiting
+from skerry.net.addresses import AddressBook
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
@@ -51,6 +52,7 @@ from skerry.net.tls.generations import Generations, with_earlier_retirements
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.net.tls.signatures import is_genuine
 from skerry.net.transport import Refusal
+from skerry.storage.records import Record
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, change, race
 
@@ -102,10 +104,12 @@ class Daemon:
         control_db, piece_db = self._disks = [self._open(path, stack) for path in (folder.control_db, folder.piece_db)]
         records = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.generations.name}")
         identity = with_earlier_retirements(Identity.load(bundle.identity_dir), records)
+        written_unix_s = bundle.settings.written_unix_s
+        self._addresses = AddressBook(bundle.addresses, written_unix_s, Record(folder.moves, bundle.settings.plan))
         transport = TcpTransport(
             plan,
             index,
-            bundle.addresses,
+            self._addresses,
             identity,
             self.emit,
             generations_path=folder.generations,
@@ -125,6 +129,7 @@ class Daemon:
             emit=self.emit,
             is_genuine=lambda order: is_signed(order, _observers_generation(transport.generations)),
             is_for_this_run=lambda order: is_signed(order, FIRST_GENERATION),
+            provisioned_unix_s=written_unix_s,
         )
         site = Site(plan, index, host)
         self.site: Site = site
@@ -218,7 +223,7 @@ class Daemon:
         if question == MODEL and peer == OBSERVER:
             return await rounded_model(self.bundle, self.site.account.ledger)
         if question == CALL_BACK and peer != OBSERVER:
-            return await call_back(self.bundle, self.site.account, peer)
+            return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:
             return pulse(self.site.recorded_bytes(peer), bool(await asyncio.to_thread(self.bundle.find_parent)))
         ledger = self.site.account.ledger

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from skerry.errors import BadInput
-from skerry.fleet.state_owner import ROWS_FILE
+from skerry.fleet.state_owner import CHECKPOINTS_DIR, ROWS_FILE
 from skerry.formats.plan import Plan
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State, state_digest
@@ -18,7 +18,8 @@ class StateFolder:
         self.control_db = path / "books.db"
         self.piece_db = path / "shelf.db"
         self.generations = path / "generations.json"
-        self.checkpoints = path / "checkpoints"
+        self.moves = path / "moves.json"  # the addresses that peers have told of
+        self.checkpoints = path / CHECKPOINTS_DIR
         self.corrected = path / "corrected"  # of format 2 only: the last checkpoint plus the site's own correction
         self.initial = path / "initial.safetensors"
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in

@@ -1,5 +1,6 @@
 """Everything outside the protocols that a site is handed. Timers come from the running event loop."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
@@ -25,3 +26,4 @@ class Host:
         False
     )  # checks an order's signature, and that its key is not retired
     is_for_this_run: Callable[[Order], bool] = lambda _: True  # only the signature
+    provisioned_unix_s: float = -math.inf  # no right clock says an earlier time

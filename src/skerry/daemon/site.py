@@ -48,7 +48,7 @@ class Site:
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
         )
-        self.clock = RunClock(plan, host.wall_clock)
+        self.clock = RunClock(plan, len(topology.members(index)), host.wall_clock, host.provisioned_unix_s)
         self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)

@@ -87,8 +87,7 @@ class Commit:
         if not self._voter.decided(record.site):
             self.copies.of(record).set_keepers(notice.keepers)
             self.sum.prefetch(record, self.sum.own_pieces())
-        if self._clock.cutoff_s - self._clock.elapsed_s() > context.patience_s:
-            self._clock.doubt()  # a peer is past the cutoff, and we are not
+        self._clock.note_merge(context.patience_s)
 
     def has_disk_failed(self) -> bool:
         return bool(self._piece_store.failure)
@@ -210,6 +209,7 @@ class Commit:
         self.copies.settle(site)
         if isinstance(decision, Record):
             context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
+            self._clock.note_merge(context.patience_s)
             if self._voter.incarnation:
                 self.sum.prefetch(decision, self.sum.own_pieces())
             if site == context.me:

@@ -10,7 +10,7 @@ import asyncio
 import socket
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from skerry.budget.meter import OverBudget, Purpose
@@ -18,6 +18,7 @@ from skerry.fleet.cells import Topology
 from skerry.formats.events import Emit
 from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import OBSERVER, Plan
+from skerry.net.addresses import AddressBook
 from skerry.net.flow.uplink_state import UplinkState
 from skerry.net.frames import Malformed
 from skerry.net.patience import Redials, crossing_s, handshake_s, retry_bytes
@@ -45,7 +46,7 @@ class Connector:
     def __init__(
         self,
         plan: Plan,
-        addresses: Sequence[Address],
+        addresses: AddressBook,
         handshakes: Handshakes,
         link_state: UplinkState,
         new_stream: Callable[[socket.socket, UplinkState], Stream],
@@ -72,7 +73,7 @@ class Connector:
         plan, index, meter = self._plan, self._handshakes.index, self._link_state.meter
         budget_bytes, token = plan.sites[index].budget_bytes, self._handshakes.token
         self._pauses = Pauses(meter, budget_bytes, plan.link.patience_s, plan.duration_s, time.monotonic())
-        neighbours = (self._addresses[peer][0] for peer in Topology(plan.cells).neighbours(index))
+        neighbours = (self._addresses.to_try(peer)[0][0] for peer in Topology(plan.cells).neighbours(index))
         self.listener = Listener(address, plan.link, token, meter, self._pauses, neighbours, self._admit)
 
     def stop_listening(self) -> None:
@@ -85,25 +86,44 @@ class Connector:
             stream.close(reason)
 
     async def dial(self, peer: int, mss_bytes: int) -> None:
-        name = self._handshakes.name_of(peer)
         if self.listener and not self._redials.may_dial(peer, time.monotonic()):  # a visitor has no budget to protect
             raise ConnectionError("it has been dialled in vain too often, and is left alone for a while")
         if peer in self._accepting and await self._is_proved_soon(peer):
             return
+        first, *others = self._addresses.to_try(peer)
+        await (self._dial_both(peer, first, others[0], mss_bytes) if others else self._dial_at(peer, first, mss_bytes))
+
+    async def _dial_both(self, peer: int, first: Address, second: Address, mss_bytes: int) -> None:
+        """The second is dialled once the first has failed, or is slow. If both fail, the first says why."""
+        proofs, dials = self._proofs[peer], [self.tasks.spawn(self._dial_at(peer, first, mss_bytes))]
+        try:
+            await asyncio.wait(dials, timeout=crossing_s(self._plan))
+            if self._proofs[peer] == proofs:
+                dials.append(self.tasks.spawn(self._dial_at(peer, second, mss_bytes)))
+            for dial in asyncio.as_completed(dials):
+                with suppress(*FAILURES):
+                    return await dial
+            await dials[0]
+        finally:
+            for each in dials:
+                each.cancel()
+
+    async def _dial_at(self, peer: int, listed: Address, mss_bytes: int) -> None:
         async with asyncio.timeout(handshake_s(self._link_state.patience.with_s(peer))):
-            family, address = await self._resolve(self._addresses[peer])
+            family, address = await self._resolve(listed)
             stream = self._new_stream(new_socket(family, self._plan.link, mss_bytes), self._link_state)
             proofs = self._proofs[peer]
             self._dialling.add(peer)
             try:
                 info = await self._handshakes.dial(stream, peer, address)
             except BaseException as error:
-                self.drop(stream, name, error)
+                self.drop(stream, self._handshakes.name_of(peer), error)
                 if self._proofs[peer] == proofs:
                     self._redials.note_in_vain(peer, stream.meter.total_bytes, time.monotonic())
                 raise
             finally:
                 self._dialling.discard(peer)
+        self._addresses.note_answer(peer, listed)
         self._prove(stream, peer, info)
 
     def drop(self, stream: Stream, name: str, error: BaseException) -> None:

@@ -27,6 +27,7 @@ from skerry.fleet.cells import Topology
 from skerry.formats.events import Emit
 from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
+from skerry.net.addresses import AddressBook
 from skerry.net.connector import FAILURES, Connector, describe
 from skerry.net.flow.downlink import Downlink
 from skerry.net.flow.uplink_state import UplinkState
@@ -83,7 +84,7 @@ class TcpTransport:
         self,
         plan: Plan,
         index: int,
-        addresses: Sequence[Address],
+        addresses: AddressBook | Sequence[Address],
         identity: Identity,
         emit: Emit,
         *,
@@ -95,11 +96,12 @@ class TcpTransport:
     ) -> None:
         """`earlier_runs` answers the sites that are still in an earlier run, by the digest of its plan."""
         self._earlier_runs = earlier_runs or {}
+        addresses = addresses if isinstance(addresses, AddressBook) else AddressBook(addresses, time.time())
         self._plan, self._index, self._addresses, self._emit = plan, index, addresses, emit
         self._new_stream = link.stream if link else Stream
         self._listens = listen and index not in OBSERVERS
         self.generations = Generations(plan, identity, generations_path, emit, self._spread_retirements)
-        self._handshakes = Handshakes(plan, index, identity, self.generations, self._listens, only_looks)
+        self._handshakes = Handshakes(plan, index, identity, self.generations, addresses, self._listens, only_looks)
         self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in OBSERVERS else PathMtu()  # no site can dial the observer
         self.patience = Patience(plan.link.patience_s, index, time.monotonic)
         self._link_state: UplinkState | None = None
@@ -132,7 +134,7 @@ class TcpTransport:
             self._review,
         )
         if self._listens:
-            self._connector.listen(self._addresses[self._index], self._earlier_runs)
+            self._connector.listen(self._addresses.listed(self._index), self._earlier_runs)
 
     async def call(
         self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0, arrived: bytearray | None = None

@@ -20,7 +20,7 @@ from importlib.metadata import version
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
-from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling
+from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling, listed_addresses
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.inspection import PULSE, Pulse, pulse, readable, torch_version
 from skerry.daemon.parent import lacks_parent
@@ -40,7 +40,6 @@ from skerry.ops.overview import WRONG_CLOCK_S
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
 _NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
-_MOVED_REMEDY = "If that address is new, they still dial the old one: give every site its new bundle, and restart it"
 
 
 @dataclass(frozen=True)
@@ -85,7 +84,7 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
 
 class _Probe:
     def __init__(self, bundle: Bundle, wait_s: float) -> None:
-        self._bundle = bundle
+        self._bundle, self._addresses = bundle, listed_addresses(bundle)
         self._has_parent = bool(bundle.find_parent())
         self._deadline = time.monotonic() + wait_s
         self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
@@ -101,7 +100,8 @@ class _Probe:
             port = Finding("port", "not checked", f"this site's node is starting, or another doctor has {address}")
         else:
             try:
-                caller = await stack.enter_async_context(calling(bundle, meter, partial(self._answer, meter)))
+                listening = calling(bundle, meter, partial(self._answer, meter), addresses=self._addresses)
+                caller = await stack.enter_async_context(listening)
                 return caller, Finding("port", "ok", f"can listen on {address}")
             except RunFailed as error:
                 port = Finding("port", "failed", str(error))
@@ -135,7 +135,7 @@ class _Probe:
                 failures.append(f"{self._name(peer)} ({reason.decode()})")
         if failures:
             detail = f"this site can only dial out: {list_names(failures)} could not call it at {format_address(own)}"
-            return [Finding("incoming", "failed", f"{detail}. {_NAT_REMEDY}. {_MOVED_REMEDY}")]
+            return [Finding("incoming", "failed", f"{detail}. {_NAT_REMEDY}")]
         if not self._answered and await asyncio.to_thread(_is_behind_nat, own):
             detail = f"{own[0]} is not an address of this machine, so behind NAT it can probably only dial out"
             return [Finding("incoming", "not checked", f"{detail}. {_NAT_REMEDY}")]
@@ -143,7 +143,8 @@ class _Probe:
 
     async def _answer(self, meter: Meter, peer: int, request: bytes) -> Parcel:
         if peer != OBSERVER and request == msgspec.msgpack.encode(CALL_BACK):
-            return Parcel(msgspec.msgpack.encode(await call_back(self._bundle, meter, peer)), Purpose.UPKEEP)
+            why_not = await call_back(self._bundle, self._addresses, meter, peer)
+            return Parcel(msgspec.msgpack.encode(why_not), Purpose.UPKEEP)
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()

@@ -10,6 +10,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from skerry.formats.plan import Plan
+from skerry.net.addresses import Listing
 from skerry.net.frames import Malformed
 
 WIRE_VERSION = 9
@@ -36,6 +37,7 @@ class Greeting(Struct, frozen=True, array_like=True):
     process: int | None  # drawn at each start; None from a visitor, which makes calls but takes none
     retired: bool = False  # the receiver's key has been replaced
     generations: dict[int, int] = {}  # of the machines that the sender knows to be replaced, by index
+    addresses: dict[int, Listing] = {}  # of the sender, and of the sites that it knows to have moved
 
     @classmethod
     def of(cls, plan: Plan, *, listening: bool) -> Self:

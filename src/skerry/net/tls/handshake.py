@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
+from skerry.net.addresses import AddressBook
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
 from skerry.net.sockets.listener import fleet_token
@@ -45,8 +46,16 @@ class Handshakes:
     """The methods raise `Mismatch`, `Malformed`, `OverBudget` or `OSError`."""
 
     def __init__(
-        self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool, only_looks: bool
+        self,
+        plan: Plan,
+        index: int,
+        identity: Identity,
+        generations: Generations,
+        addresses: AddressBook,
+        listening: bool,
+        only_looks: bool,
     ) -> None:
+        self._addresses = addresses
         self._plan, self.index, self._identity, self._generations = plan, index, identity, generations
         self._greeting = Greeting.of(plan, listening=listening)
         replacements = identity.generations.get(identity.name, FIRST_GENERATION) - FIRST_GENERATION
@@ -66,7 +75,7 @@ class Handshakes:
         if generation < self._generations.least(name):
             raise Mismatch(_RETIRED)
         self._generations.meet(name, generation)
-        own = replace(self._greeting, generations=self._generations.by_index())
+        own = self._with_addresses(replace(self._greeting, generations=self._generations.by_index()))
         await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=own.encode()))
         greeting, frames = await _greeting(stream)
         return PeerInfo(self._hear(name, generation, own.check(greeting)), generation, frames, told=own.generations)
@@ -87,6 +96,7 @@ class Handshakes:
         has_left = bool(earlier_plan) and name not in (OBSERVER_NAME, *(site.name for site in self._plan.sites))
         retired = has_left or generation < self._generations.least(name)
         own = replace(own, retired=retired, generations={} if earlier_plan else self._generations.by_index())
+        own = own if retired or earlier_plan or peer in OBSERVERS else self._with_addresses(own)
         await stream.send(Frame(Kind.GREETING, purpose, body=own.encode()))
         stream.flush()
         if retired:
@@ -100,12 +110,16 @@ class Handshakes:
         process = None if peer in (*OBSERVERS, self.index) else self._hear(name, generation, theirs)
         return PeerInfo(process, generation, frames, told=own.generations)
 
+    def _with_addresses(self, own: Greeting) -> Greeting:
+        return own if own.process is None else replace(own, addresses=self._addresses.to_tell(self.index))
+
     def _hear(self, name: str, generation: int, theirs: Greeting) -> int | None:
         """Returns the peer's process. Its key may have been retired during the handshake."""
         if generation < self._generations.least(name):
             raise Mismatch(_RETIRED)
         if theirs.process is not None:
             self._generations.hear(theirs.generations)
+            self._addresses.hear(theirs.addresses)
         return theirs.process
 
 
