@@ -15,5 +15,23 @@ Statistics that are the same in the average as at the start rest, like weights t
 
 **Cost.** 128 products of a matrix and a vector for each such layer and pass.
 
-**Still open.** The average's own vectors are held for the last 15% of training, so where no correction ships its norms can reach 2.3.
+## The average
+
+Its vectors are held for the last 15% of training, so that all sites have the same. The weights grew beside them, and where no correction shipped the norms reached 2.3.
+Each site now fits its weights to the held vectors before it contributes them. Such matrices form a convex set, so their average keeps the bound too.
+
+Four simulated sites without aligning, on one seed, with the default optimizer and with AdamW:
+
+| | Largest norm | Accuracy |
+| --- | --- | --- |
+| As it was | 1.67 | 70.8, 66.9. Once it trains again: 69.6, 64.9 |
+| Larger singular values are clipped at each step | 1.09 | 64.4, 62.3 |
+| The same apart from the vectors' own direction | 1.00 | 67.3, 65.7 |
+| That, only at the end | 1.00 | 67.9, 64.7 |
+| The rest is scaled down at each step | 1.00 | 52.8, 16.8 |
+| **The rest is scaled down at the end** | 1.00 | 68.0, 65.5 |
+
+So the bound costs such an average 1.4 to 2.8 points. The test is `test_the_average_keeps_a_spectral_norm_although_the_weights_move_while_its_vectors_are_held`.
+
+**What stays.** A checkpoint from before the cutoff is not bound, nor is a layer whose weight passes through another parametrization first.
 A bound that a user's own module keeps in a buffer is not known to skerry, and needs `project`.

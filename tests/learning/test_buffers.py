@@ -9,6 +9,7 @@ from torch import nn
 from torch.nn.utils.parametrizations import spectral_norm
 
 from skerry.errors import BadInput
+from skerry.learning.spectral_norms import SpectralNorms
 from skerry.planning.buffers import check_buffers_fit, check_buffers_settled
 from skerry.planning.gossip import plan_gossip
 from skerry.tasks.model import layout_of, state_of
@@ -39,15 +40,31 @@ def test_spectral_norm_still_normalises_although_sites_found_vectors_of_opposite
     assert abs(torch.linalg.matrix_norm(averaged(sites).weight, 2).item() - 1) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its vectors are held for the end of training")
-def test_the_average_keeps_a_spectral_norm_although_the_weights_move_while_its_vectors_are_held():
+@pytest.mark.parametrize("count", [1, 4])
+def test_the_average_keeps_a_spectral_norm_although_the_weights_move_while_its_vectors_are_held(count):
     torch.manual_seed(0)
-    site = Site(start := spectral_norm(nn.Linear(32, 32)), plan_for(start))
+    start = spectral_norm(nn.Linear(32, 32))
+    sites = [Site(start, plan_for(start)) for _ in range(count)]
     for step in range(100):
-        site.wander(0.05, step)
-        site.model(torch.ones(1, 32))
-        site.mixer.after_step(step / 100)
-    assert abs(torch.linalg.matrix_norm(averaged([site]).weight, 2).item() - 1) < 0.05
+        for number, site in enumerate(sites):
+            site.wander(0.05, count * step + number)
+            site.model(torch.ones(1, 32))
+            site.mixer.after_step(step / 100)
+        if count > 1:
+            play_round([site.mixer for site in sites], step)
+    for site in sites:
+        site.mixer.finish()
+    assert abs(torch.linalg.matrix_norm(averaged(sites).weight, 2).item() - 1) < 0.05
+
+
+@pytest.mark.parametrize("norm", [spectral_norm, nn.utils.spectral_norm])
+@pytest.mark.parametrize("layer", [nn.Conv1d(4, 6, 3), nn.ConvTranspose1d(4, 6, 3), nn.Conv1d(4, 1, 3)])
+def test_binding_leaves_a_layer_alone_whose_vectors_fit(norm, layer):
+    norms, rows = SpectralNorms(model := norm(copy.deepcopy(layer)).eval()), torch.ones(1, 4, 5)
+    norms.refit()
+    before = model(rows)
+    norms.bind()
+    assert torch.allclose(model(rows), before, atol=0.02)
 
 
 def test_a_buffer_too_large_for_one_round_is_mixed_in_parts_and_a_constant_one_costs_nothing():

@@ -4,9 +4,11 @@ import sys
 import pytest
 
 from skerry.errors import BadInput
+from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.simulate.trial import Faults, Trial
+from skerry.learning.simulate.training import train
+from skerry.learning.simulate.trial import Faults, Trial, set_up
 
 SMALL = {"task": "tiny", "sites": 5, "steps": 96, "gossip": 4.0}
 
@@ -36,6 +38,25 @@ def test_a_saved_average_gives_the_same_result_without_training(tmp_path, monkey
     assert figures(cache=str(tmp_path), seed=1) != first
     monkeypatch.delattr("skerry.learning.simulate.run.train")
     assert figures(cache=str(tmp_path))["accuracy"] == first["accuracy"]
+
+
+RAW_TASK = """
+import torch
+
+def build_model():
+    return torch.nn.Sequential(torch.nn.Linear(8, 512), torch.nn.ReLU(), torch.nn.Linear(512, 2))
+
+def site_data(site):
+    return 1000 + torch.randn(200, 8), torch.arange(200) % 2
+"""
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_site_that_never_compared_its_raw_readings_contributes_nothing(tmp_path, lost):
+    (task := tmp_path / "raw.py").write_text(RAW_TASK)
+    with Fleet(set_up(Trial(str(task), 4, steps=96, gossip=20, faults=Faults(lost=lost)))) as fleet:
+        train(fleet)
+        assert fleet.each_site(lambda site: site.mixer.may_contribute) == [not lost] * 4
 
 
 def test_sketches_beat_the_other_ways_to_spend_the_bytes():

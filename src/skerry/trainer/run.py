@@ -383,8 +383,7 @@ class Run(Recording):
             self._inbox.listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
-        self._trainee.mixer.scales.stop(self.progress)
-        self._trainee.mixer.strides.finish()
+        self._trainee.mixer.finish(self.progress)
         if changed:
             self._write_last_checkpoint()
         self._checkpointer.wait()

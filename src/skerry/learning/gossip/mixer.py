@@ -198,6 +198,12 @@ class Mixer:
         rate = float(self._optimizer.param_groups[0].get("lr") or 0)
         self._outer_step.after_step(progress, rate, trust if momentum and not self.strides.is_held else 0.0)
 
+    def finish(self, progress: float = 1.0) -> None:
+        """Makes the weights those to contribute. No step or exchange may follow."""
+        self.scales.stop(progress)
+        self.strides.finish()
+        self._buffers.finish()
+
     def rest(self) -> None:
         """Frees its copies of the weights, once the last checkpoint is made. No step or exchange may follow."""
         self._outer_step.rest()

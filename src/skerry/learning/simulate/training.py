@@ -39,7 +39,7 @@ def train(fleet: Fleet) -> None:
 
 def _finish(site: Site) -> None:
     site.train_until(1.0)
-    site.mixer.strides.finish()
+    site.mixer.finish()
 
 
 def average(fleet: Fleet) -> dict[str, Tensor]:

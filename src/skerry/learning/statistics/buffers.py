@@ -19,6 +19,7 @@ from torch import Tensor, nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.learning import coding
+from skerry.learning.spectral_norms import SpectralNorms
 from skerry.planning.buffers import AVERAGING_SHARE, SETTLING_SHARE, held_share
 from skerry.tasks.model import layout_of, tensors_of
 from skerry.tasks.tracing.buffers import may_differ_by_choice
@@ -54,6 +55,11 @@ class FleetBuffers:
         for name, buffer in self._buffers().items() if self._held else ():
             buffer.data.copy_(self._held.get(name, buffer))
         self.set_owners_training(False)
+
+    def finish(self) -> None:
+        """Beside held vectors, a spectral norm's weights have grown past its bound."""
+        if self._held:
+            SpectralNorms(self._model).bind()
 
     def restart(self) -> None:
         """The buffers have been replaced by a peer's, and give the site no rank."""
