@@ -2,11 +2,14 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 
+from skerry.formats.intervals import pr_auc, pr_auc_bounds
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import pooled_report
+from skerry.formats.score import Metric
 from skerry.formats.withheld import pool
 from skerry.verify.findings import columns_of, falls, not_judged
 from skerry.verify.wording import seal_rows
@@ -43,7 +46,7 @@ def test_status_blames_no_single_class_for_the_loss_of_another(width, lost, name
     assert rows.fetch["Worst classes"].startswith(f"by recall, {lost}: 0.0%")
 
 
-@pytest.mark.parametrize("width", [50, 64, 65, 200])
+@pytest.mark.parametrize("width", [50, 64, 65, 200, 1100])
 def test_a_flags_line_is_that_flags_without_the_sites_counts(width):
     flags, outputs = (torch.rand(900, width) < 0.2).float(), torch.randn(900, width)
     card = fleet_of([judged(flags, {"final": outputs}, "flags")], most_bytes=200).card
@@ -53,7 +56,23 @@ def test_a_flags_line_is_that_flags_without_the_sites_counts(width):
     said = [
         each.partition(",")[0] for each in not_judged(card, has_parent=False) if "single" in each or "singly" in each
     ]
-    assert said == [f"{width - len(card.classes)} classes singly"] * (width > 64)
+    assert said == [f"{width - len(card.classes)} classes singly"] * (width > 1024)
+
+
+@pytest.mark.parametrize("width", [100, 1000, 1100])
+def test_the_worst_of_many_flags_is_named_or_the_line_says_that_it_may_not_be(width):
+    flags = (torch.rand(200, width) < 0.2).float()
+    outputs = (2 * flags - 1).index_fill(1, torch.tensor([37]), -1)
+    said = shown([judged(flags, {"final": outputs}, "flags")], most_bytes=200).status["Worst classes"]
+    assert said.startswith("by recall, 37: 0.0%") if width <= 1024 else said.endswith("only among the seal's lines")
+
+
+def test_flags_that_are_never_up_do_not_raise_the_balanced_accuracy():
+    flags = torch.zeros(200, 10).index_put((torch.arange(50), torch.tensor(0)), torch.tensor(1.0))
+    rows = judged(flags, {"final": -torch.ones(200, 10), "average": 2 * flags - 1}, "flags")
+    sums = rows.summing.sums(rows.tried)
+    assert sums.scores(sums.final)["balanced_accuracy"] == 50
+    assert sums.lead_over(sums.average, Metric.named("balanced_accuracy")).standard_errors == pytest.approx(-(50**0.5))
 
 
 def test_rows_of_flags_that_differ_in_length_give_no_line_under_one_flags_name():
@@ -62,15 +81,33 @@ def test_rows_of_flags_that_differ_in_length_give_no_line_under_one_flags_name()
     assert not sealed.classes and sealed.unjudged.lineless == 7
 
 
-def test_recalls_that_differ_between_status_and_fetch_each_say_how_their_rows_count():
+def test_status_and_fetch_give_the_same_recalls_however_the_rows_are_weighted():
     labels = torch.arange(2).repeat(100)
     outputs, shares = outputs_for(torch.cat([labels[:100], 0 * labels[100:]]), 2, 20), torch.tensor([0.5, 1.5])
     sites = [judged(labels, {"final": outputs}, shares=shares.repeat_interleave(100))]
     rows = shown(sites)
-    assert "1: 25.0% (100 rows)" in rows.status["Worst classes"] and "1: 50.0% (100" in rows.fetch["Worst classes"]
-    assert "weighted by its training rows" in rows.status["Their rows"]
-    assert "each counted once" in rows.fetch["Their rows"]
-    assert shown(sites, most_bytes=200).fetch["Their rows"] == rows.status["Their rows"]
+    assert "1: 50.0% (100 rows)" in rows.status["Worst classes"] == rows.fetch["Worst classes"]
+
+
+@pytest.mark.parametrize("kind", ["classes", "flags"])
+def test_the_seal_and_fetch_set_the_same_figures_beside_the_parent(kind):
+    def site(index, models):
+        labels = torch.randint(3, (rows := 100 * 3**index,))
+        targets = labels if kind == "classes" else torch.eye(3)[labels]
+        return judged(targets, {x: outputs_for(labels, 3, 1) for x in models}, kind, index, shares=torch.rand(rows))
+
+    def figures(card):
+        return [(x.name, x.rows, x.final, x.average, x.parent, x.paired, x.parent_lead) for x in card.classes]
+
+    fleet = fleet_of([site(index, ["final", "average", "parent"][: 2 + bool(index)]) for index in range(3)])
+    assert figures(fleet.sealed) == figures(fleet.card)
+
+
+def test_the_bounds_of_a_pr_auc_hold_for_repeated_rows_and_for_ties():
+    own, others = np.array([0, 0.25, 0]), np.array([9, 0, 0.25])
+    least, most = pr_auc_bounds(own, others, 1)
+    assert least <= pr_auc(own, others, 1) == 50 <= most
+    assert pr_auc_bounds(np.array([10.0, 0]), np.array([0, 10.0]), 1)[1] >= 50
 
 
 @pytest.mark.parametrize("scale", [0.05, 1, 3])

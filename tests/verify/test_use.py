@@ -23,6 +23,7 @@ from skerry.verify.record import SUMMARY_FILE
 from skerry.verify.use import use_checks
 from tests.merge.verdicts import NAMES, report
 from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
+from tests.verify.cards import fleet_of, judged, outputs_for
 
 ACCURACY = Metric.named("accuracy")
 
@@ -61,6 +62,15 @@ def test_a_lost_rare_fault_fails_though_the_accuracy_hardly_moves(judge):  # noq
     check = checks_of(judge(sites, MISSES_ONE, MISSES_ONE, parent=KNOWS_ALL, metric=ACCURACY))["parent"]
     assert check.status == "failed" and "class 2 is 0.0% against 100.0%" in check.detail
     assert checks_of(judge(sites, KNOWS_ALL, KNOWS_ALL, parent=MISSES_ONE))["parent"].status == "passed"
+
+
+@pytest.mark.parametrize(("lean", "fails"), [(9, False), (1, True)])
+def test_only_a_parent_that_tells_healthy_rows_apart_sets_the_bar_for_their_recall(lean, fails):
+    torch.manual_seed(0)
+    outputs = outputs_for(labels := (torch.rand(4000) < 0.05).long(), 2, 1.8)
+    models = {"final": outputs, "parent": outputs + torch.tensor([lean, 0])}
+    fleet = fleet_of([judged(labels, models, metric=Metric.named("balanced_accuracy"))])
+    assert bool(setbacks(fleet.sealed)) == bool(setbacks(fleet.card)) == fails
 
 
 def test_nothing_is_claimed_for_a_class_that_nobody_has_rows_of(judge):  # noqa: F811

@@ -16,7 +16,7 @@ from skerry.formats.deflated import inflate
 from skerry.formats.evidence import Counts, Evidence, Packed
 from skerry.formats.reporting import LEAST_CLASS_ROWS, short, worst_first
 from skerry.formats.scorecard import RECALL, Bounds, Figure, Line, Scorecard, Suspect, Unjudged
-from skerry.formats.setbacks import is_site_behind
+from skerry.formats.setbacks import is_site_behind, with_alarms
 
 
 def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Sequence[str]) -> Scorecard | None:
@@ -111,6 +111,7 @@ class _Class:
         if self.others:
             span = intervals.of_share(self._alarms(0) or 0, self.others)
             line = replace(line, false_alarms=figure(_Class._alarms, span, evidence.OTHERS))
+            line = with_alarms(line, family._alarms(0), family._alarms(2)) if family else line
         if self._area(0) is not None:
             span = intervals.of_pr_auc(self._ranks[0, 0], self._ranks[0, 1], self._weight)
             area = figure(_Class._area, span, evidence.ROWS, evidence.OTHERS)

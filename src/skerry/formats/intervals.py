@@ -53,9 +53,15 @@ def pr_auc(own: Floats, others: Floats, weight: float, ahead: float = 0.5) -> Fl
 
 
 def pr_auc_bounds(own: Floats, others: Floats, weight: float) -> Interval:
-    """They hold for any order within the bins. In the worst, an integral stands for the sum over a bin's rows."""
-    most, own, alarms = pr_auc(own, others, weight, 0), own[::-1], others[::-1].cumsum() / weight
-    least = 100 - 100 * (alarms * np.log1p(own / (own.cumsum() - own + alarms + 0.5))).sum() / own.sum()
+    """They hold for any order or tie within the bins. In the worst, an integral stands for the sum over a bin's rows.
+
+    A row that a loop has repeated counts as a fraction.
+    """
+    own, others = own[::-1], others[::-1] / weight
+    found, alarms = own.cumsum(), others.cumsum()
+    most = 100 * (own * found / (found + alarms - others).clip(1e-300)).sum() / own.sum()
+    ahead = (found - own + alarms + own.clip(max=1) / 2).clip(1e-300)
+    least = 100 - 100 * (alarms * np.log1p(own / ahead)).sum() / own.sum()
     return max(0, math.floor(10 * least)) / 10, min(1000, math.ceil(10 * most)) / 10
 
 

@@ -2,14 +2,15 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
-from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
+from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks, with_alarms
 from skerry.formats.tally import Floats
 from skerry.formats.withheld import LACKS, LEARNED, Scored, SiteError, Withheld
 
@@ -144,38 +145,41 @@ def _as_score(error: float, metric: Metric) -> float:
 def _class_lines(sums: Withheld) -> Iterator[Line]:
     if not (sums.class_rows and sums.final and sums.average):
         return
-    rows, family = sums.class_rows.sums[0], sums.beside_parent
-    final, average = _recalls(sums.final, len(rows)), _recalls(sums.average, len(rows))
-    parent = leads = np.full(len(rows), np.nan)
-    if family and family.final and family.parent and family.parent.changes:
-        parent, changes = _recalls(family.parent, len(rows)), _padded(family.parent.changes.sums[0], len(rows))
-        more = _rights(family.parent, len(rows)) - _rights(family.final, len(rows))
-        leads = np.where(np.isnan(parent), np.nan, more / np.sqrt(np.where(changes > 0, changes, 1)))
-    paired = (
-        _recalls(some.final, len(rows)) if (some := sums.with_parent) and some.final else np.full(len(rows), np.nan)
-    )
-    for number, (name, count) in enumerate(zip(sums.column_names, rows, strict=True)):
-        ours, before, theirs, lead = (short(each[number]) for each in (final, average, parent, leads.round(1)))
-        yield Line(name, round(count), ours, before, theirs, lead, paired=short(paired[number]))
+    family, width = sums.beside_parent or Withheld(), len(sums.line_rows)
+    models = sums.final, sums.average, family.final, family.parent
+    final, average, paired, parent = (_Found.of(each, width, is_weighted=not sums.final.hits) for each in models)
+    leads = (parent.rows - paired.rows) / np.sqrt(np.where(parent.changes > 0, parent.changes, 1))
+    for n, (name, count) in enumerate(zip(sums.column_names, sums.line_rows, strict=True)):
+        ours, before, beside, theirs = (short(each.recalls[n]) for each in (final, average, paired, parent))
+        line = Line(name, round(count), ours, before, theirs, paired=beside if sums.with_parent else None)
+        line = line if theirs is None else replace(line, parent_lead=short(leads[n].round(1)))
+        yield with_alarms(line, short(paired.alarms[n]), short(parent.alarms[n]))
+
+
+class _Found(NamedTuple):
+    """By one model, of each class. Recalls and false alarms are in percent, and NaN without rows."""
+
+    rows: Floats
+    recalls: Floats
+    alarms: Floats
+    changes: Floats
+
+    @staticmethod
+    def of(model: Scored | None, width: int, *, is_weighted: bool) -> "_Found":
+        lines: Sequence[Sequence[float]] = [()] * 4
+        if model and model.hits and not is_weighted:
+            lines = astuple(model.hits)
+        elif model and model.tally:
+            lines = model.tally.sums[1], model.tally.sums[0], (), model.changes.sums[0] if model.changes else ()
+        rows, found, alarms, changes = (np.array([*each, *[0.0] * width][:width]) for each in lines)
+        own, others = (np.where(each > 0, each, np.nan) for each in (rows, rows.sum() - rows))
+        return _Found(found, 100 * found / own, 100 * alarms / others, changes)
 
 
 def _made_lines(sums: Withheld) -> Iterator[Line]:
     for name, more, made, tried, _, found in zip(sums.column_names, *sums.made.sums, strict=False) if sums.made else ():
         if made > LEARNED * tried and made >= LEAST_CLASS_ROWS:
             yield Line(name, round(made), short(100 * (found + more) / made), short(100 * found / made), 100.0)
-
-
-def _rights(model: Scored, width: int) -> Floats:
-    return _padded(model.tally.sums[0] if model.tally else [], width)
-
-
-def _recalls(model: Scored, width: int) -> Floats:
-    rows = _padded(model.tally.sums[1] if model.tally else [], width)
-    return 100 * _rights(model, width) / np.where(rows > 0, rows, np.nan)
-
-
-def _padded(values: list[float], width: int) -> Floats:
-    return np.array([*values, *[0.0] * width][:width])
 
 
 def short(value: float | None) -> float | None:

@@ -46,7 +46,7 @@ class Figure(Struct, frozen=True, omit_defaults=True):
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
-    """Three models on the same rows. The fields after `paired` come from `formats.evidence`, and are in no seal."""
+    """Three models on the same rows. The fields from `paired_rows` to `pr_auc` are in no seal."""
 
     name: str
     rows: int
@@ -62,6 +62,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     high: float | None = None
     false_alarms: Figure | None = None  # the share of the other classes' rows that are taken for this one
     pr_auc: Figure | None = None
+    was_default: bool = False  # see `formats.setbacks.with_alarms`
 
     @property
     def beside_parent(self) -> float | None:

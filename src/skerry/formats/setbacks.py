@@ -3,6 +3,8 @@
 import math
 from statistics import NormalDist
 
+from msgspec.structs import replace
+
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard
 from skerry.formats.tally import CLEARLY
@@ -10,14 +12,15 @@ from skerry.formats.tally import CLEARLY
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
 CLASS_POINTS = 5.0  # likewise, in the recall of one class
 LEAST_MADE = 50.0  # percent of the rows that were made for a class. A model that finds fewer has lost it
-SITE_POINTS = 0.5  # and in the R² of one site
+DEFAULT_ALARMS = 50.0  # percent of the other classes' rows. A model that takes more for one class does not tell it apart
+SITE_POINTS = 0.5  # by which a model may trail its parent in the R² of one site
 CHANCE = 0.01  # that a model within those bounds is failed for any of its classes, and likewise for its sites
 
 
 def setbacks(card: Scorecard) -> list[str]:
     """In words. A scorecard that has left lines out can only have fewer."""
     doubt = NormalDist().inv_cdf(1 - CHANCE / max(1, len(card.classes) + card.left_out))
-    classes = [each for each in card.classes if _lead_beyond_bound(each) > doubt]
+    classes = [each for each in card.classes if _lead_beyond_bound(each) > doubt and not each.was_default]
     found = [
         f"the recall of class {card.label(each.name)} is {each.beside_parent:.1f}% against {each.parent:.1f}%, "
         + (f"on {each.rows:,} rows" if each.paired is None else "on the rows that scored both")
@@ -34,6 +37,17 @@ def setbacks(card: Scorecard) -> list[str]:
     if card.without_suspects and not found:
         return [f"{each} without the suspects" for each in setbacks(card.of_sound_sites)]
     return found
+
+
+def with_alarms(line: Line, final: float | None, parent: float | None) -> Line:
+    """Of a class, given the two models' false alarms for it.
+
+    A parent that calls nearly every row healthy has a recall which only such a model can match. That recall binds no
+    model whose false alarms for the class have fallen by more.
+    """
+    if final is None or parent is None or line.parent is None or line.beside_parent is None:
+        return line
+    return replace(line, was_default=parent > DEFAULT_ALARMS and parent - final > line.parent - line.beside_parent > 0)
 
 
 def is_behind_parent(metric: Metric, final: float | None, parent: float | None, parent_lead: float | None) -> bool:

@@ -61,8 +61,8 @@ class Tally(Struct, frozen=True, array_like=True):
             found, up, spared, down = sums
             below = np.where(up > 0, found + up + down - spared, np.inf)
             return np.array([1 - found / below, found / below] / below * 200 / max(1, np.count_nonzero(up)))
-        sides = np.count_nonzero(counts, axis=0)
-        slopes: Floats = 100 * each / np.maximum(sides, 1) / max(1, np.count_nonzero(sides))
+        classes = np.count_nonzero(counts, axis=1, keepdims=True)
+        slopes: Floats = 100 * each / np.maximum(classes, 1) / max(1, np.count_nonzero(classes))
         return slopes
 
     @property
@@ -125,9 +125,9 @@ def _class_scores(sums: Floats) -> dict[str, Any]:
 
 
 def _flag_scores(sums: Floats) -> dict[str, Any]:
-    """Percentages. The balanced accuracy and F1 are means over the flags; a flag that is never up has no F1."""
+    """Percentages. The balanced accuracy and F1 are means over the flags. One that is never up has no recall or F1."""
     found, up, spared, down = sums
-    balanced = np.nan_to_num([found / up, spared / down]).sum(0) / np.count_nonzero([up, down], axis=0)
+    balanced = np.array([_mean(found / up), _mean(spared / down)])
     return {
         "accuracy": float(100 * (found + spared).sum() / (up + down).sum()),
         "balanced_accuracy": 100 * _mean(balanced),

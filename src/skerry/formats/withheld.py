@@ -7,7 +7,7 @@ A run without a seal stores these sums, so fields are only added, at the end.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from operator import add
 from typing import Any, Literal, TypeVar
@@ -16,6 +16,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from skerry.formats.hits import Hits, flag_step
 from skerry.formats.score import Metric, headline
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 
@@ -73,6 +74,7 @@ class Scored(Struct, frozen=True, array_like=True):
     own: float = 0.0  # the headline, where the task computes that
     own_excess: Paired = Paired()
     by_target: Tally | None = None  # of several quantities: the totals and the squares of each one's `excess`
+    hits: Hits | None = None  # sums from up to 0.9.0 have none
 
     def __add__(self, other: "Scored") -> "Scored":
         return Scored(
@@ -83,6 +85,7 @@ class Scored(Struct, frozen=True, array_like=True):
             self.own + other.own,
             self.own_excess + other.own_excess,
             _either(self.by_target, other.by_target),
+            self.hits and other.hits and self.hits + other.hits,
         )
 
 
@@ -202,16 +205,24 @@ class Withheld(Struct, frozen=True, array_like=True):
         )
 
     @property
+    def line_rows(self) -> Sequence[float]:
+        """Of each class or flag that has a line in the scorecard."""
+        if self.final and self.final.hits:
+            return self.final.hits.rows
+        return self.class_rows.sums[0] if self.class_rows else ()
+
+    @property
     def column_names(self) -> list[str]:
-        """What each column of `class_rows` stands for: one class or flag, or several, such as "3+259"."""
-        columns = range(len(self.class_rows.sums[0]) if self.class_rows else 0)
+        """What each of `line_rows` stands for: one class or flag, or several, such as "3+259"."""
+        columns = range(len(self.line_rows))
         width = max(self.widths, default=len(columns))
         if not (self.final and self.final.tally and self.final.tally.kind == "flags"):
             shared = (range(column, width, MOST_CLASSES) for column in columns)
             return ["+".join(map(str, each if len(each) <= 3 else (*each[:2], "…", each[-1]))) for each in shared]
         if len(self.widths) > 1:
             return [""] * len(columns)  # the sums of rows that differ in length are no one flag's
-        return [str(column * math.ceil(width / MOST_POOLED)) for column in columns]
+        step = flag_step(width) if self.final.hits else math.ceil(width / MOST_POOLED)
+        return [str(column * step) for column in columns]
 
     @property
     def beside_parent(self) -> "Withheld | None":
@@ -245,7 +256,7 @@ class Withheld(Struct, frozen=True, array_like=True):
     def without_candidate(self) -> "Withheld":
         """For a seal of no correction, where the average is the final model."""
         heldout, with_parent = (each and each.without_candidate() for each in (self.heldout, self.with_parent))
-        average = self.average and Scored(self.average.loss, self.average.tally, own=self.average.own)
+        average = (old := self.average) and Scored(old.loss, old.tally, own=old.own, hits=old.hits)
         parent = self.parent
         if parent and (pairs := self.parent_to_average):
             parent = replace(pairs, tally=parent.tally)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from skerry.data.batches import IGNORED
+from skerry.formats.hits import Counts, Hits, flag_step
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
@@ -72,6 +73,7 @@ class Summing:
                 weight * own[0] if has_own else 0.0,
                 self._own_excess(own, tried[other].own) if has_own else Paired(),
                 guessed.by_target(name, other) if guessed and name != other else None,
+                guessed.hits(name, other) if guessed else None,
             )
 
         models = {name: scored(name, "final") for name in tried}
@@ -194,6 +196,28 @@ class _Guessed:
         if self._kind == "quantities":
             return None
         return Tally("classes", [self._tally(self._guesses["average"], self._kept / self._summing.repeats).sums[1]])
+
+    def hits(self, name: str, other: str) -> Hits | None:
+        if len(widths := self.widths()) != 1:
+            return None
+        kept = torch.split(self._kept, [len(each.targets) for each in self._guesses[name]])
+        lines = torch.zeros(4, widths[0], dtype=torch.int64)
+        for (guesses, targets, *_), theirs, is_kept in zip(self._guesses[name], self._guesses[other], kept, strict=True):
+            counts = is_kept[:, None] & (targets == 1 if self._kind == "flags" else targets >= 0)
+            is_right = guesses == targets
+            marks = counts, is_right, ~is_right, is_right != (theirs.guesses == targets)
+            for line, mark, classes in zip(lines, marks, (targets, targets, guesses, targets), strict=True):
+                if self._kind == "flags":
+                    line += (counts & mark).sum(0)
+                else:
+                    line += classes[counts & mark].bincount(minlength=len(line))[: len(line)]
+
+        def sent(line: list[float]) -> Counts:
+            some = line[:: flag_step(len(line))] if self._kind == "flags" else folded(Tally("classes", [line])).sums[0]
+            return tuple(round(each / self._summing.repeats) for each in some)
+
+        rows, found, alarms, changes = map(sent, lines.tolist())
+        return Hits(rows, found, alarms * (self._kind == "classes"), changes * (name == "parent"))
 
     def widths(self) -> tuple[int, ...]:
         found = [each.classes or each.targets.shape[1] for each in self._guesses["average"]]

@@ -6,10 +6,11 @@ from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
+from skerry.formats.hits import MOST_FLAGS
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
-from skerry.formats.tally import MOST_CLASSES, MOST_POOLED
+from skerry.formats.tally import MOST_CLASSES
 
 Row = tuple[str, str]
 NOT_JUDGED, UNCHECKED = "Not judged", "Unchecked"
@@ -86,8 +87,8 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorec
     if scores and (line := scores.heldout):
         yield "Held out", _describe_heldout(line)
     if scores and scores.weakest_classes:
-        yield "Worst classes", f"by recall, {_describe_classes(scores.weakest_classes, card)}"
-        yield "Their rows", _describe_rows(scores.weakest_classes, card)
+        among = "; only among the seal's lines" * bool(scores.unjudged.lineless)
+        yield "Worst classes", f"by recall, {_describe_classes(scores.weakest_classes, card)}{among}"
     if card and card.without_suspects:
         yield "Without suspects", _describe_classes(card.without_suspects[:FEW], card)
     if scores and scores.worst:
@@ -120,17 +121,6 @@ def _describe_classes(lines: Iterable[Line], card: Scorecard | None) -> str:
     return ", ".join(f"{_label(each.name, card)}: {each.final or 0:.1f}% ({each.rows:,} rows)" for each in lines)
 
 
-def _describe_rows(lines: Sequence[Line], card: Scorecard | None) -> str:
-    """Only a line that was made of the sites' counts has an interval."""
-    counted = "the withheld and held-out rows in the sites' summaries, each counted once"
-    weighted = "withheld and held-out rows, with each of a site's two sets weighted by its training rows"
-    if not (sealed := [_label(each.name, card) for each in lines if each.low is None]):
-        return f"{counted}; `status` weights them, so its recalls can differ"
-    if len(sealed) == len(lines):
-        return f"{weighted}; with the sites' counts, `fetch` takes each row once, so its recalls can differ"
-    return f"{counted}; but for class {list_names(sealed, None)}, the seal's {weighted}"
-
-
 def _describe_heldout(line: Line) -> str:
     metric = Metric.named(line.name)
     beside = _beside(metric, {"the average": line.average}, line)
@@ -143,7 +133,7 @@ def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | No
     if unjudged.lineless:
         yield (
             f"{unjudged.lineless:,} classes singly, which needs the counts that sites send to `fetch`: in the seal, "
-            f"over {MOST_CLASSES} classes share lines, and of over {MOST_POOLED} flags only some have one"
+            f"over {MOST_CLASSES} classes share lines, and of over {MOST_FLAGS} flags only some have one"
         )
     if classes := [_label(each, card) for each in unjudged.classes]:
         yield f"class {some_names(classes, most, unjudged.class_count)}, for too few rows"

@@ -301,9 +301,9 @@ def _parents_margin(
 
     If one of them cannot be checked so, the sites that only the parent knows are taken to lose everything.
     """
-    if not (counted := (replace(sums, heldout=None) + (sums.heldout or Withheld())).class_rows):
+    if not (counted := (replace(sums, heldout=None) + (sums.heldout or Withheld())).line_rows):
         return 0.0
-    is_known = np.array(counted.sums[0]) > 0
+    is_known = np.array(counted) > 0
     for site in (each for each in sites if each.has_scored or each.has_finished):
         is_known |= decode_shares(site.classes, len(is_known), surely=bool(sums.made)) > 0
     share, is_unchecked = 0.0, ~is_known

@@ -53,7 +53,10 @@ def with_made_rows(
     with model.register_forward_pre_hook(note, with_kwargs=True, prepend=True):
         sums = yield from judging
     with tolerated(), random_state_kept(), torch.enable_grad(), torch.compiler.set_stance("force_eager"):
-        if not (sums.class_rows and (rows := sums.class_rows.sums[0])):
+        if not (sums.tally and (rows := sums.line_rows)):
+            return sums
+        are_flags = sums.tally.kind == "flags"
+        if are_flags and len(rows) < max(sums.widths):  # only some have a line
             return sums
         is_scarce = census.scarce.tolist() if (census := census_of(model)) else []
         old = (bundle.plan.layout.inheritance.outputs or [math.inf])[0]
@@ -69,7 +72,7 @@ def with_made_rows(
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
             if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index):
                 taught = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}, sums.column_names)
-                *lines, last = folded(made).sums
+                *lines, last = (made if are_flags else folded(made)).sums
                 return replace(
                     sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(last))], last])
                 )
