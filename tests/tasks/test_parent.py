@@ -121,7 +121,13 @@ def test_only_a_new_unit_changes_a_scale_under_the_parents_weights(trained, monk
     assert worst_r2(model.eval()(x if is_new_unit else usual), trained.model(usual).detach()) > 0.99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a stormy month")
 def test_a_classifier_notices_a_unit_that_is_twelve_times_smaller():
     rows = 12 * torch.randn(1000, 1, generator=torch.Generator().manual_seed(0)).numpy()
     assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[0.1], [1.0]]).numpy())
+
+
+@pytest.mark.parametrize("factor", [10, 60])
+def test_and_one_in_a_column_that_often_rests_near_zero(factor):
+    old = torch.rand(1000, 1, generator=torch.Generator().manual_seed(0)).square()
+    rows = factor * old.numpy()
+    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.stack([old.mean(0), old.std(0)]).numpy())

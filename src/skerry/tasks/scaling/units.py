@@ -13,6 +13,7 @@ USUAL_SPREADS = 4.0  # from the parent's mean
 MOST, SOME = 0.5, 0.02  # of the rows
 LEARNED_WIDER = 64.0  # no layer trains on a column that is wider in most of its rows
 OTHER_SHAPE, NEAR_ZERO = 3.0, 0.2  # a factor between two means in their own spreads, and a mean that is as good as 0
+SAME_SHAPE = 1.5  # such a factor, within which a column has only been multiplied
 
 
 def are_stale(scales: Floats, given: Floats) -> Flags:
@@ -29,5 +30,6 @@ def in_parents_units(rows: Values, mean: Floats, spread: Floats, given: Floats) 
     )
     ours, theirs = np.abs(mean) / spread + NEAR_ZERO, np.abs(given[0]) / given[1] + NEAR_ZERO
     is_measured = (given[0] != 0) | (given[1] != 1)  # about standard readings get no scale of their own
-    has_calmed = is_measured & (np.maximum(ours / theirs, theirs / ours) > OTHER_SHAPE) & most_stay
-    return np.asarray(np.where(STALE_NARROWER * spread < given[1], has_calmed, most_stay | some_stay))
+    reshaped = np.maximum(ours / theirs, theirs / ours)
+    has_calmed, is_stormy = is_measured & (reshaped > OTHER_SHAPE) & most_stay, some_stay & (reshaped > SAME_SHAPE)
+    return np.asarray(np.where(STALE_NARROWER * spread < given[1], has_calmed, most_stay | is_stormy))
