@@ -128,6 +128,15 @@ def test_a_gap_in_time_holds_for_all_turbines(tmp_path):
     assert_apart(data, cut_of(data))
 
 
+@pytest.mark.parametrize("group", ["turbine", None])
+def test_and_for_turbines_that_are_read_apart_and_joined(tmp_path_factory, group):
+    log = log_of()
+    log["x"][:, 0] = log["time"]
+    logs = (lines_of(log, log["turbine"] == each) for each in range(6))
+    data = ConcatDataset([as_file(each, tmp_path_factory.mktemp("log"), group=group) for each in logs])
+    assert_apart(data, cut_of(as_data(data, "")))
+
+
 @pytest.mark.parametrize("turbines", [1, 6, 40])
 def test_no_window_of_a_file_shares_a_reading_with_one_of_another_use(tmp_path, turbines):
     log = log_of(24_000, turbines)

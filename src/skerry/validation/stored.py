@@ -74,6 +74,7 @@ def series_of(structure: Structure, uses: Uses) -> dict[str, Series]:
     """Rows that share a time cannot be told apart later, so they all count as the one that was used most."""
     found = {}
     for name, rows in _members(structure).items():
+        rows = rows[np.argsort(_times(structure, rows), kind="stable")]  # parts may be joined in any order
         times = _times(structure, rows)
         firsts = np.flatnonzero(np.diff(times, prepend=-np.inf))
         most = np.maximum.reduceat(uses[rows], firsts)

@@ -8,8 +8,11 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
+from torch.utils.data import ConcatDataset, Subset
 
+from skerry.data.copying import Summary
 from skerry.data.file_rows import FileRows
 from skerry.validation.reading import Indexes, Reader, TooSlow
 
@@ -44,9 +47,17 @@ class _Overlap(NamedTuple):
     later: tuple[int, ...]
 
 
+class _Files(NamedTuple):
+    """Rows that `read_rows` has made. Each column has an entry for each row, and the "group" numbers the `names`."""
+
+    columns: dict[str, NDArray[Any]]
+    names: list[str]
+    summary: Summary
+
+
 def structure_of(reader: Reader) -> Structure:
-    if isinstance(reader.whole, FileRows):
-        return _of_files(reader, reader.whole)
+    if files := _files_in(reader.whole):
+        return _of_files(reader, files)
     overlap, groups, parts, last = _overlap(reader), None, reader.parts, len(reader.parts) - 1
     small = [at for at, part in enumerate(parts) if last and part.size <= (MOST_LABELS if at == last else 1)]
     columns: dict[int, NDArray[Any]] = {}
@@ -67,24 +78,54 @@ def structure_of(reader: Reader) -> Structure:
     return Structure(reader.rows, kinds, has_classes, overlap.window if overlap else 1, groups, others=others)
 
 
-def _of_files(reader: Reader, files: FileRows) -> Structure:
-    summary = files.summary
-    wanted = {name: (kind, shape) for name, kind, shape in summary.fields if name != "features"}
-    columns = {name: np.empty((len(files), *shape), kind) for name, (kind, shape) in wanted.items()}
+def _files_in(data: object) -> _Files | None:
+    if type(data) is Subset and (whole := _files_in(data.dataset)):
+        return whole._replace(
+            columns={name: each[np.asarray(data.indices, int)] for name, each in whole.columns.items()}
+        )
+    if type(data) is ConcatDataset:
+        parts = [*filter(None, map(_files_in, data.datasets))]
+        return _joined(parts) if len(parts) == len(data.datasets) else None
+    if not isinstance(data, FileRows):
+        return None
+    wanted = {name: (kind, shape) for name, kind, shape in data.summary.fields if name != "features"}
+    columns = {name: np.empty((len(data), *shape), kind) for name, (kind, shape) in wanted.items()}
     done = 0
-    for records in files.last_readings() if wanted else ():
+    for records in data.last_readings() if wanted else ():
         for name, column in columns.items():
             column[done : done + len(records)] = records[name]
         done += len(records)
-    columns = {name: column if reader.chosen is None else column[reader.chosen] for name, column in columns.items()}
+    return _Files(columns, [*data.summary.groups], data.summary)
+
+
+def _joined(parts: list[_Files]) -> _Files | None:
+    """Parts without groups may run side by side, so each counts as one. None is withheld whole unless the user says."""
+    summary = parts[0].summary
+    if len({(each.summary.has_time, each.summary.window, bool(each.names)) for each in parts}) > 1:
+        return None
+    if not (summary.has_time or parts[0].names):
+        return None
+    names, groups = list[str](), []
+    for number, (columns, own, _) in enumerate(parts):
+        groups.append(len(names) + (columns["group"].astype(np.int64) if own else np.zeros(len(columns["time"]), int)))
+        names += own or [f"part {number}"]
+    shared = set(parts[0].columns).intersection(*(each.columns for each in parts))
+    columns = {name: np.concatenate([each.columns[name] for each in parts]) for name in shared}
+    must_train = any(each.summary.is_group_a_feature or not each.names for each in parts)
+    return _Files(columns | {"group": np.concatenate(groups)}, names, replace(summary, is_group_a_feature=must_train))
+
+
+def _of_files(reader: Reader, files: _Files) -> Structure:
+    summary = files.summary
+    columns = {name: each if reader.chosen is None else each[reader.chosen] for name, each in files.columns.items()}
     labels = columns["label"].reshape(reader.rows, -1) if "label" in columns else None
-    names, numbers = np.unique(summary.groups or [""], return_inverse=True)
+    names, numbers = np.unique(files.names or [""], return_inverse=True)
     return Structure(
         reader.rows,
         *_kinds(reader.rows, labels, summary.label_counts is not None),
         summary.window or 1,
-        numbers[columns["group"].astype(np.int64)] if summary.groups else None,
-        tuple(names.tolist()) if summary.groups else (),
+        numbers[columns["group"].astype(np.int64)] if files.names else None,
+        tuple(names.tolist()) if files.names else (),
         columns["time"] if summary.has_time else None,
         summary.is_group_a_feature,
     )
