@@ -4,6 +4,7 @@ import contextlib
 import copy
 import itertools
 import math
+from dataclasses import make_dataclass
 from unittest.mock import MagicMock
 
 import pytest
@@ -307,6 +308,20 @@ def test_a_loops_guesses_are_right_or_there_are_none(gain, loss, is_known):
     _, losses, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
     assert len(losses) == 4 and len(guesses) == 4 * is_known
     assert all((each.guesses - each.targets).abs().max() < 0.4 for each in guesses)
+
+
+@pytest.mark.parametrize("form", [dict, make_dataclass("Batch", ["y", "x", "weights"])])
+def test_a_loop_whose_batches_name_their_parts_gives_guesses_to_set_beside_a_constant(form):
+    def body(model, optimizer, batch, _):
+        parts = batch if form is dict else vars(batch)
+        nn.functional.mse_loss(model(parts["x"]), parts["y"]).backward()
+        optimizer.step()
+
+    withheld = [form(y=y, x=x, weights=torch.ones_like(y)) for x, y in BATCHES]
+    gradients, loop = gradients_of(model := nn.Linear(2, 1), withheld=withheld)
+    guessing = loop_guesses(model, gradients, Objective("quantities"), gradients.judging)
+    *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
+    assert [each.targets.tolist() for each in guesses] == [y.tolist() for _, y in BATCHES[: len(guesses)]] != []
 
 
 def test_a_loop_with_a_quantile_loss_gives_no_guesses_for_squared_errors_to_judge():

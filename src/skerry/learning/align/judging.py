@@ -34,7 +34,7 @@ from skerry.tasks.conversion import in_spreads, spreads_of
 from skerry.tasks.counting import share_that_counts
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import layout_of, load_state
-from skerry.tasks.objective import Objective
+from skerry.tasks.objective import Objective, split
 from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
@@ -205,6 +205,8 @@ class Judging:
 
     def _needs_the_loop(self, objective: Objective, rows: JudgedRows) -> bool:
         """Whether the average does worse on the rows as they are than in the loop, as when that scales them."""
+        if split(rows.batches[0]) is None:  # only the loop knows how the model takes such a batch
+            return True
         plain = dataclasses.replace(self, lacks={})._guesses(objective, rows)  # its batches need not suit the model
         tried = {"average": rows.tried["average"], "final": Trial(0.0, [], plain)}
         if not all(each.guesses for each in tried.values()):

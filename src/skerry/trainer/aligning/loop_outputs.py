@@ -4,8 +4,10 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 
+from skerry.data.nested import leaves
 from skerry.tasks.comparisons import Compared, Comparisons
 from skerry.tasks.objective import split
 
@@ -42,9 +44,21 @@ class LoopOutputs:
         """The outputs and targets of each of the batches that were watched. Empty unless all were compared."""
         found, later = [], iter(self._calls)
         for batch in batches:
-            parts = split(batch)
-            matches = ((outputs, seen) for outputs, watch in later if parts and (seen := watch.of(outputs, parts[1])))
-            if not (parts and (match := next(matches, None))):
+            matches = (
+                (outputs, targets, seen)
+                for outputs, watch in later
+                for targets in _possible_targets(batch)
+                if (seen := watch.of(outputs, targets))
+            )
+            if not (match := next(matches, None)):
                 return []
-            found.append((match[0], parts[1], match[1]))
+            found.append(match)
         return found
+
+
+def _possible_targets(batch: Any) -> list[Tensor]:
+    """In a dict or a dataclass, only the loss shows which they are."""
+    if parts := split(batch):
+        return [parts[1]]
+    tensors = (each for each in leaves(batch) if isinstance(each, Tensor) and not each.is_nested)
+    return [each for each in tensors if each.layout == torch.strided and each.ndim and each.numel()]
