@@ -12,7 +12,9 @@ from skerry.formats.tally import CLEARLY
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
 CLASS_POINTS = 5.0  # likewise, in the recall of one class
 LEAST_MADE = 50.0  # percent of the rows that were made for a class. A model that finds fewer has lost it
-DEFAULT_ALARMS = 50.0  # percent of the other classes' rows. A model that takes more for one class does not tell it apart
+DEFAULT_ALARMS = (
+    50.0  # percent of the other classes' rows. A model that takes more for one class does not tell it apart
+)
 SITE_POINTS = 0.5  # by which a model may trail its parent in the R² of one site
 CHANCE = 0.01  # that a model within those bounds is failed for any of its classes, and likewise for its sites
 

@@ -202,7 +202,9 @@ class _Guessed:
             return None
         kept = torch.split(self._kept, [len(each.targets) for each in self._guesses[name]])
         lines = torch.zeros(4, widths[0], dtype=torch.int64)
-        for (guesses, targets, *_), theirs, is_kept in zip(self._guesses[name], self._guesses[other], kept, strict=True):
+        for (guesses, targets, *_), theirs, is_kept in zip(
+            self._guesses[name], self._guesses[other], kept, strict=True
+        ):
             counts = is_kept[:, None] & (targets == 1 if self._kind == "flags" else targets >= 0)
             is_right = guesses == targets
             marks = counts, is_right, ~is_right, is_right != (theirs.guesses == targets)
