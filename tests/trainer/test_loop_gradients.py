@@ -313,7 +313,7 @@ def test_a_loops_guesses_are_right_or_there_are_none(gain, loss, is_known):
 @pytest.mark.parametrize("form", [dict, make_dataclass("Batch", ["y", "x", "weights"])])
 def test_a_loop_whose_batches_name_their_parts_gives_guesses_to_set_beside_a_constant(form):
     def body(model, optimizer, batch, _):
-        parts = batch if form is dict else vars(batch)
+        parts = dict(zip("xy", batch, strict=True)) if isinstance(batch, tuple) else getattr(batch, "__dict__", batch)
         nn.functional.mse_loss(model(parts["x"]), parts["y"]).backward()
         optimizer.step()
 
