@@ -57,7 +57,7 @@ class FinishOrder:
             self._untold.add(peer)
             self._context.tasks.spawn(self._keep_telling(peer))
 
-    async def answer(self, peer: int, request: Finish) -> FinishReply:
+    async def answer(self, peer: int, request: Finish, *, is_holding: bool) -> FinishReply:
         if request.order:
             if not (self._is_genuine(request.order) or self._is_fleets(peer, request.order)):
                 raise Refusal("the order was not signed for this run with the observer's present key")
@@ -66,7 +66,9 @@ class FinishOrder:
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
         down = (member for member in self._context.members if not self._context.peers.is_up(member))
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
-        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness())
+        return FinishReply(
+            clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness(), is_holding
+        )
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""

@@ -20,6 +20,7 @@ from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
 from skerry.formats.visit_messages import RollCall, Roster, VisitRequest
 from skerry.merge import chunks
 from skerry.merge.align import stage
+from skerry.merge.holding import HELD
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
@@ -116,7 +117,8 @@ class Router:
             case m.ClockMoved():
                 self._member.doubt_clock()
             case m.Finish():
-                return await self._order.answer(peer, request)
+                is_holding = any(each.what == HELD for each in self._merge.waiting())
+                return await self._order.answer(peer, request, is_holding=is_holding)
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():

@@ -142,6 +142,7 @@ class Total(Message, frozen=True):
     links: tuple[Link, ...] = ()
     unsettles: bool = False  # its missing sites count towards churn, unlike those that 0.7.0 or earlier logged
     lacks_trainers: bool = False  # a roll call found none that is ready or coming
+    awaited: Sites = ()  # the passes are held for these
 
 
 class AlignReply(Message, frozen=True):

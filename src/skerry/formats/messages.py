@@ -244,6 +244,7 @@ class FinishReply(Message, frozen=True):
     quick: bool = False  # it has such an order
     awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
     readiness: Readiness = "ready"
+    is_holding: bool = False  # its passes wait for absent sites
 
 
 class Survey(Message, frozen=True, tag=12):

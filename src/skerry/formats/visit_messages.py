@@ -38,6 +38,10 @@ class Course(Message, frozen=True):
     idle: Count = 0  # visits in a row that have made no step and no result
     dark: Sites = ()  # cells that did not take their last visit
     is_overdue: bool = False  # the run's deadline has passed
+    missed: bytes = b""  # a bit for each site that could give no gradient at its cell's last roll call,
+    away: bytes = b""  # at the last two,
+    excused: bytes = b""  # and since it was waited for in vain
+    held_s: float = 0.0  # for which the baton has waited for them
 
 
 class Baton(Message, frozen=True):
@@ -126,6 +130,7 @@ class Wanted(IntEnum):
     STEPPED = 10  # nothing, once the peer's steps of these parts are over
     VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
     STATE_OF_VIEW = 12  # those views, as states
+    READY = 13  # nothing, if the peer can give a gradient
 
 
 class Fetch(Message, frozen=True, tag=54):

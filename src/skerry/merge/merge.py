@@ -120,14 +120,14 @@ class Merge:
         context.account.ledger.start_aligning()
         context.account.review()
         context.peers.share_standing(replace(context.peers.standing, averaged=True), Purpose.SPREAD)
-        seal = await self.sealing.run(decisions, lambda: self._align(average))
+        seal = await self.sealing.run(decisions, lambda: self._align(average, decisions))
         assert self.align
         self.align.stop()
         if self.align.visits:
             self.align.visits.clear_away()
         return seal
 
-    async def _align(self, average: Manifest) -> Outcome:
+    async def _align(self, average: Manifest, decisions: list[Decision]) -> Outcome:
         align, schedule = self.align, self._context.plan.align
         assert align and schedule
 
@@ -137,10 +137,9 @@ class Merge:
 
         await self._member.caught_up.wait()
         self._context.tasks.spawn(close_when_ordered())
-        names = {entry.site for entry in average.excluded}
-        if self._context.name(self._context.me) not in names:
+        if self._context.name(self._context.me) not in {entry.site for entry in average.excluded}:
             align.trainer.expect(max(LEAST_TRAINERS_S, schedule.duration_s))  # as long as the seal would wait
-        return await align.run({index for index, site in enumerate(self._context.plan.sites) if site.name in names})
+        return await align.run(decisions)
 
     async def _assemble(self, decisions: list[Decision], totals: list[bytes]) -> State:
         initial = await self._learner.initial()

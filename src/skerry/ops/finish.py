@@ -24,7 +24,7 @@ from skerry.storage.files import write_atomically
 
 log = logging.getLogger(__name__)
 
-ENOUGH_SITES = 3
+ENOUGH_SITES, WITNESSES = 3, 6
 FIRST_BATCH = 4  # each later batch of sites is twice as large
 _CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
 _UNTRAINED = (
@@ -36,6 +36,7 @@ _UNJUDGED = (
     "in a wrong unit would spoil it. Try again once `status` shows exchanges, or add --anyway"
 )
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
+_GOES_ON = "The passes wait for absent sites, so this order lets them go on. To end aligning instead, add --quick."
 _ALIGNS_ON = "The fleet is aligning, as the earlier order asked. To end that too, add --quick."
 
 
@@ -70,7 +71,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
             replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
             return {site: reply for site, reply in replies if reply}
 
-        ordered, order, is_untrained = None, None, False
+        ordered, order, is_untrained, is_holding = None, None, False, False
         for batch in _batches(len(plan.sites)):
             if ordered is None:
                 replies = await ask(batch, None)
@@ -91,11 +92,14 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 is_aligning = any(reply.aligning for reply in replies.values())
                 quick |= any(reply.quick for reply in replies.values())
                 if is_aligning and not quick:  # repeating an order never changes it
-                    quick = known_s == plan.cutoff_s
-                    log.warning(_ENDS_ALIGNING if quick else _ALIGNS_ON)
+                    is_first = known_s == plan.cutoff_s
+                    cells = await ask(_of_each_cell(plan), None) if is_first else {}
+                    is_holding = any(reply.is_holding for reply in cells.values())
+                    quick = is_first and not is_holding
+                    log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _ALIGNS_ON)
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
-                if ordered.cutoff_s == plan.cutoff_s and not quick:
+                if ordered.cutoff_s == plan.cutoff_s and not (quick or is_holding):
                     return _awaiting(ordered, plan, silent - heard)
                 order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick)
                 batch = list(replies)
@@ -131,6 +135,11 @@ def ordered_cutoff_s(bundle: Bundle) -> float:
     path = bundle.path / _CUTOFFS_FILE
     cutoffs = read_json(path, dict[str, float], "delete it") if path.exists() else {}
     return cutoffs.get(bundle.settings.plan, bundle.plan.cutoff_s)
+
+
+def _of_each_cell(plan: Plan) -> list[int]:
+    """Only the cell that has the model need know that it waits."""
+    return [site for cell in plan.cells for site in random.sample(cell, min(majority(len(cell)), WITNESSES))]
 
 
 def _batches(count: int) -> Iterator[list[int]]:

@@ -5,6 +5,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
+from itertools import chain
 from typing import TypeVar
 
 import torch
@@ -15,10 +16,13 @@ from skerry.learning.align.shared import Handover
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.members import Members, Seat, Weights, deaths_of
+from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.passes import take_passes
 from skerry.merge.align.course import after, next_turn
-from skerry.merge.seal.verdict import verdict
+from skerry.merge.align.log import MISSED_PASSES
+from skerry.merge.holding import MARGIN
+from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.model import layout_of
 from skerry.tensors.addends import add
 from skerry.whole.contradiction import Finding, Fit, contradicting, is_doubtful
@@ -37,7 +41,7 @@ def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Fig
             run.whole_passes() if setup.align and setup.align.visits else run.sketched_turns()
         )
         judged = [pool(run.each(Members.judged, each, records=run.records, adjusts=adjusts)) for each in candidates]
-        standings = [standing for part in run.each(Members.standings) for standing in part]
+        standings = list(run.standings.values())
     sealed = next((number for number, found in enumerate(judged) if verdict(found, setup.metric, standings).ships), 2)
     models = {"loss_before": judged[0].average, "loss_after": judged[0].final}
     losses = {name: judged[0].scores(model).get("loss", 0.0) for name, model in models.items() if model}
@@ -56,7 +60,7 @@ class _Run:
         self._deaths, self._model_bytes = deaths_of(setup.trial, self._random), layout_of(setup.initial).model_bytes
         self.records = defaultdict[int, PassRecord](PassRecord)
         self._fits, self._findings = dict[int, Fit | None](), dict[int, Finding]()
-        self._addends = 0
+        self._addends = self._missed = 0
 
     @cached_property
     def own(self) -> Members:
@@ -64,6 +68,14 @@ class _Run:
         own = self._workers.scatter(_start, [(self._averaged, worker) for worker in range(self._workers.workers)])[0]
         assert own is not None
         return own
+
+    @cached_property
+    def standings(self) -> dict[int, Standing]:
+        return dict(zip(chain(*self.each(Members.sites)), chain(*self.each(Members.standings)), strict=True))
+
+    @cached_property
+    def _outage(self) -> Outage:
+        return Outage(self._setup, self.standings if self._trial.whole.away else {})
 
     def each(self, method: Callable[..., T], *args: object, **kwargs: object) -> list[T]:
         assert self.own
@@ -89,7 +101,8 @@ class _Run:
 
     def whole_passes(self) -> Aligned:
         allowance_bytes = self._schedule.allowance_bytes - self._setup.visits.closing_bytes
-        passed = take_passes(self._workers, self._averaged, allowance_bytes, self._deaths, self._scores, self.records)
+        faults = self._deaths, self._outage
+        passed = take_passes(self._workers, self._averaged, allowance_bytes, *faults, self._scores, self.records)
         figures = {f"whole_{name}": each for name, each in self._scores(passed.weights).items()} | passed.figures
         return [self.own.correction_to(passed.weights)], passed.adjusts, figures
 
@@ -103,14 +116,26 @@ class _Run:
             doubtful = {site for site, fit in self._fits.items() if fit and is_doubtful(fit)}
             self._findings = {site: each for found in cells for site, each in found.items() if site in doubtful}
 
+    def _away(self, turn: Turn, progress: float) -> set[int]:
+        """From the next pass, after any wait for them: see `merge.align.attendance`."""
+        outage, members = self._outage, {site for cell in turn.cells for site in self._setup.cells[cell]}
+        if self._missed == MISSED_PASSES:
+            spare_s = self._schedule.duration_s - outage.held_s - (progress + MARGIN * (1 - progress)) * outage.calm_s
+            away = members & outage.away(progress)
+            outage.wait(progress, outage.stakes.wait_s(away, spare_s, outage.held_s, members))
+        self._missed += bool(away := members & outage.away(progress))
+        return away
+
     def _take(self, turn: Turn, handed: Handover | None) -> Handover:
         shared, size = self.own.shared, self.own.plan.each_pass
         self.each(Members.begin, turn, handed)
+        self._missed = 0
         while not shared.done:
             progress, places = (shared.round + 1) / turn.passes, {cell: at for at, cell in enumerate(turn.cells)}
             alive = [seat for part in self.each(Members.seats, progress) for seat in part]
             alive.sort(key=lambda seat: (places[seat[0]], seat[1]))
-            seats = [seat for seat in alive if self._random.random() >= self._trial.align.late]
+            away = self._away(turn, turn.start + progress * (turn.end - turn.start))
+            seats = [seat for seat in alive if self._random.random() >= self._trial.align.late and seat[1] not in away]
             parts = self.each(Members.addends, set(seats), self._findings)
             sent = {seat: each for part in parts for seat, each in part.items()}
             self._compare(seats)

@@ -147,6 +147,9 @@ class Members:
             if site.index not in self._deaths
         )
 
+    def sites(self) -> list[int]:
+        return [site.index for site in self._rows]
+
     def standings(self) -> list[Standing]:
         """A site that dies is taken to have missed the last passes."""
         return [self._standing(site.index, data) for site, data in self._rows.items()]
@@ -155,7 +158,10 @@ class Members:
         return self._setup.gradients(self._model, self._rows[site], site)
 
     def _standing(self, site: int, data: Data) -> Standing:
-        counts, is_alive = label_counts(data) if self._deaths else None, site not in self._deaths
+        counts, is_alive = (
+            label_counts(data) if self._deaths or self._trial.whole.away else None,
+            site not in self._deaths,
+        )
         classes = b"" if counts is None else encode_shares((counts / counts.sum()).double().numpy())
         return Standing(row_count(data), is_alive, is_alive, classes)
 

@@ -84,9 +84,10 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
-    away: Share = 0.0  # of the sites, the last by their numbers. They miss the passes between the next two progresses
-    away_from: Share = 0.0
-    away_until: Share = 0.0
+    away: Share = 0.0  # of the sites, the last by their numbers. These four hold for sketched passes too
+    away_from: Share = 0.0  # the progress at which they leave
+    away_until: Share = 0.0  # they are not back before this one, however long the fleet waits,
+    away_for: Annotated[float, Meta(ge=0)] = 0.0  # nor before this share of the time that all passes take
     settings: WholeSettings = WholeSettings(max(LARGER_SIDES))  # the planner may choose smaller blocks
     device: str = ""  # for gradients; by default a GPU, if there is one
 

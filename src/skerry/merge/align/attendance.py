@@ -1,7 +1,8 @@
 """What a member says for itself in each round of its turn, and what the root makes of all that members said."""
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container, Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,13 +14,13 @@ from skerry.formats.plan import AlignSchedule
 from skerry.merge.align.log import SHORT_SHARE, Log, Position
 from skerry.merge.align.pacing import Pacing
 from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.holding import REBOOT_S, Holding
 from skerry.waiting import Signal, now, until
 
 READY_SHARES = {0: 0.9, 6: 0.75, 12: 0.5, 20: 1e-9}  # of those that expect to be, from so many roll calls on
 CHURN_WAITS = 6  # are skipped under churn, since some sites are always on their way back
 RETURNS = 4  # the waits begin again whenever a site returns, but take at most this many times as many roll calls
 SLOW_SITES_EVERY = 8  # passes: only those wait for slow links, whose gradients meanwhile gather in their remainders
-REBOOT_S = 180.0  # the longest wait for a large minority: enough for machines to come back
 CALL_BYTES = 4096  # more than one without a payload takes
 SHAPER_VOTES = 1000  # only a loop that still runs can put its constraints on the model
 
@@ -52,8 +53,17 @@ def lacks_trainers(end: Position, whole: Addend) -> bool:
 class Part:
     """A site's part in aligning, whichever turn it is."""
 
-    def __init__(self, context: Context, schedule: AlignSchedule, is_overdue: Callable[[], bool]) -> None:
-        self.is_overdue = is_overdue
+    def __init__(
+        self,
+        context: Context,
+        schedule: AlignSchedule,
+        is_overdue: Callable[[], bool],
+        holding: Holding,
+        needed_s: Callable[[], float],
+    ) -> None:
+        """`needed_s` is ample time for the remaining passes and the seal."""
+        self.is_overdue, self.holding, self._needed_s = is_overdue, holding, needed_s
+        self.held_s = 0.0  # for which its turns have waited for absent sites
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
         self._least_room_bytes, self.began_at = 0, -math.inf
@@ -80,10 +90,16 @@ class Part:
         if site not in self._excluded or heard_at > self.began_at:
             if self._missed_at.get(site, -math.inf) <= max(heard_at, self.began_at):
                 self._missed_at[site] = now()
-            return self._missed_at[site] + min(REBOOT_S, 2 * schedule.duration_s)
+            return self._missed_at[site] + self.holding.stakes.least_s
         if heard_at > -math.inf:
             heard_at = max(heard_at, self._context.health.down_since.get(site, heard_at))
         return heard_at + min(REBOOT_S, schedule.duration_s - schedule.expected_s)
+
+    def hold_s(self, away: Collection[int], so_far_s: float = 0, among: Iterable[int] = ()) -> float:
+        """For how much longer the passes may be held for these sites."""
+        if self.is_closing or not away:
+            return 0.0
+        return self.holding.stakes.wait_s(away, self.holding.left_s() - self._needed_s(), self.held_s + so_far_s, among)
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -120,6 +136,7 @@ class Attendance:
         self.fetched_slowly = False
         self._is_needed = False
         self._down: set[int] = set()  # at its last addend
+        self._held_down, self._returned_at = set[int](), -math.inf  # of the awaited sites
         self._absences = self._rounds_absent = 0
         self._changed = Signal()
 
@@ -186,6 +203,8 @@ class Attendance:
         end, port, part = self._log.end, self._port, self._part
 
         port.forgive()
+        if end.awaited and self._context.me not in end.absent:
+            await self._hold()
 
         def is_coming() -> bool:
             if end.progress >= 1:
@@ -193,7 +212,7 @@ class Attendance:
             is_waiting = not part.has_average or self.is_fetching or (not port.current() and port.may_come())
             return (is_waiting or self._misses_many()) and self._left() > 0
 
-        timeout_s = min(self._roll_call_s(), self._wait_for_many_s() or math.inf)
+        timeout_s = 0 if end.awaited else min(self._roll_call_s(), self._wait_for_many_s() or math.inf)
         is_dry = end.lacks_trainers and end.waits  # so the roll calls would follow each other without a pause
         signals = port.changed, part.changed
         await until(lambda: not (is_coming() or (is_dry and self.is_untended)), *signals, timeout_s=timeout_s)
@@ -219,12 +238,35 @@ class Attendance:
             affords=int(affordable) if part.has_average else None,
         )
 
+    def awaited(self, whole: Addend, so_far_s: float) -> frozenset[int]:
+        """For whom the passes are held after this round. A root that lacks the average leaves that to the next."""
+        log, part = self._log, self._part
+        lacking = log.lacking(whole.adders).difference(whole.leaving)
+        is_worth = part.hold_s(lacking, so_far_s, log.lit) if part.has_average else log.end.is_roll_call
+        return lacking if is_worth else frozenset()
+
+    async def _hold(self) -> None:
+        """Until it is worth asking again. A site that has returned needs a few roll calls to catch up."""
+        log, part, peers = self._log, self._part, self._context.peers
+        down = {site for site in log.end.awaited if not peers.is_up(site)}
+        hold_s = partial(part.hold_s, log.end.awaited, among=log.lit)
+        self._returned_at = now() if self._held_down - down else self._returned_at
+        self._held_down, signals = down, (peers.changed, part.changed, part.holding.changed)
+        timeout_s = min(self._roll_call_s(), hold_s(), self.pacing.typical_s + (now() - self._returned_at) / 2)
+
+        def has_news() -> bool:
+            offer = self._port.current() if self._context.me in log.end.awaited else None
+            return bool(offer and offer.addends) or any(map(peers.is_up, down)) or not hold_s()
+
+        await until(has_news, self._port.changed, *signals, timeout_s=timeout_s)
+
     def _misses_many(self) -> bool:
         return self._wait_for_many_s() > 0
 
     def _wait_for_many_s(self) -> float:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        missed = () if self._log.end.is_churning else self._log.missed(self._log.end)
+        end = self._log.end
+        missed = () if end.is_churning or end.awaited else self._log.missed(end) - end.excused
         return max(0, max(map(self._part.awaited_until, missed), default=-math.inf) - now())
 
     def _roll_call_s(self) -> float:
@@ -297,7 +339,8 @@ class Attendance:
             return False
         self._absences += not self._rounds_absent
         self._rounds_absent += 1
-        is_due = self._log.end.is_churning or self._rounds_absent >= 1 << self._absences - 1
+        end = self._log.end
+        is_due = end.is_churning or bool(end.awaited) or self._rounds_absent >= 1 << self._absences - 1
         return is_due and self._can_pay(2 * self.pacing.relaying_bytes) and not self._is_still_dark()
 
     def _is_still_dark(self) -> bool:

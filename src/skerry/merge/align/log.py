@@ -2,6 +2,7 @@
 
 A round is a pass or a *roll call*, which carries no gradients. Roll calls begin a turn, and go on until most members'
 trainers are ready. More follow a pass that half of them missed, as after a power cut, or one that many dropped out of.
+They also fill the time for which the passes are held: see `merge.holding`.
 After the last pass they gather what the trainers made of it, and the last of them holds the next baton.
 
 A round's totals depend on who answered in time, so they cannot be redone, only copied. Each prefix of the log is named
@@ -29,7 +30,7 @@ from skerry.waiting import Signal, until
 
 LOGS_PREFIX = "align"
 LINEAGE_BYTES = 8
-LAST_PASSES = 16
+LAST_PASSES, MISSED_PASSES = 16, 3
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
 SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
 MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
@@ -68,6 +69,8 @@ class Position:
     unrest: float = 0.0  # the rounds that have lately found others missing
     lacks_trainers: bool = False  # at the last roll call
     ran_dry: bool = False  # which ended the passes
+    awaited: frozenset[int] = frozenset()  # the passes are held for these
+    excused: frozenset[int] = frozenset()  # and were for these, in vain
 
     @property
     def is_restless(self) -> bool:
@@ -121,6 +124,15 @@ class Log:
         """The absent sites that are worth a wait, if there are many."""
         missed = (position.absent - position.spent) & self.lit
         return missed if len(missed) > max(1, MANY_SHARE * len(self.lit)) else frozenset()
+
+    def lacking(self, adders: Collection[int]) -> frozenset[int]:
+        """The sites that the passes may be held for, if the next round has these adders."""
+        end = self.end
+        if end.is_roll_call:
+            return end.awaited.difference(adders, end.spent)
+        count = (LAST_PASSES if end.is_churning else MISSED_PASSES) - 1
+        unheard = self.lit.difference(adders, *end.lately[-count:]) if len(end.lately) >= count else frozenset()
+        return unheard.difference(end.spent, end.excused, end.slow - end.absent)
 
     async def open(self) -> None:
         while (entry := await self._entry(len(self))) is not None:
@@ -186,7 +198,9 @@ class Log:
             adders=end.adders if adders == end.adders else adders,
         )
         end = _after_roll_call(end, totals[0]) if end.is_roll_call else _after_pass(end, totals)
-        if self.missed(end) and not self.missed(self.end) and not end.is_churning:
+        awaited = frozenset(site for each in totals for site in each.awaited if end.progress < 1)
+        end = replace(end, awaited=awaited, excused=(end.excused | (end.awaited - awaited)) - adders)
+        if awaited or (self.missed(end) and not self.missed(self.end) and not end.is_churning):
             end = replace(end, is_roll_call=True)
         if len(end.spent & lit) >= SHORT_SHARE * len(lit):
             end = replace(end, is_roll_call=True, progress=1.0)
@@ -234,7 +248,8 @@ def _changed(sites: frozenset[int], out: list[Sites], into: Sequence[Collection[
 
 def _encode(totals: list[Total]) -> bytes:
     """Without unused later fields, so that a copy of a round that an earlier release logged has the same lineage."""
-    unused = (0 if each.lacks_trainers else 1 if each.unsettles else 2 if each.links else 3 for each in totals)
+    later = ((each.awaited, each.lacks_trainers, each.unsettles, each.links, True) for each in totals)
+    unused = ([*map(bool, fields)].index(True) for fields in later)
     return msgspec.msgpack.encode(
         [msgspec.structs.astuple(each)[: -count or None] for each, count in zip(totals, unused, strict=True)]
     )

@@ -76,8 +76,10 @@ class Rounds:
         try:
             while not log.end.baton:
                 await self.attendance.until_awake()
-                catch_up.round_began = now()
+                catch_up.round_began, end = now(), log.end
                 await race(self._take_round(), until(lambda: catch_up.is_due, catch_up.changed))
+                if end.awaited or (end.is_roll_call and log.missed(end)):
+                    part.held_s += now() - catch_up.round_began
                 self._sums, self._overdue_at = [], float("inf")
                 if catch_up.is_due:
                     self._changed.fire()
@@ -313,6 +315,8 @@ class Rounds:
 
     def _finish(self, end: Position, guests: frozenset[int], whole: Addend) -> Total:
         left, must_wait = verdict(self.turn, end, whole)
+        awaited = self.attendance.awaited(whole, now() - self._catch_up.round_began) if left else frozenset()
+        must_wait |= bool(awaited)
         heard = {*whole.adders, *whole.idle}  # a link to any other site may be silent because that site is
         missing = tuple(sorted(whole.gone if end.is_brisk else self._sites.difference(guests, heard)))
         return Total(
@@ -329,6 +333,7 @@ class Rounds:
             links=tuple(filter(heard.issuperset, whole.links)),
             unsettles=bool(missing),
             lacks_trainers=lacks_trainers(end, whole),
+            awaited=tuple(sorted(awaited)),
         )
 
     async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:

@@ -7,7 +7,7 @@ and the turn's log. Each new baton clears away the rest.
 
 import asyncio
 from collections import deque
-from collections.abc import Container
+from collections.abc import Sequence
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -32,6 +32,7 @@ from skerry.formats.align_messages import (
     Sight,
     SliceName,
 )
+from skerry.formats.manifest import Decision, Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
 from skerry.merge.align import steering
@@ -46,6 +47,7 @@ from skerry.merge.align.rounds import Rounds, Setting
 from skerry.merge.align.trainer_port import TrainerPort, Work
 from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
+from skerry.merge.holding import MARGIN, Holding
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.stage import Surroundings, Visits
@@ -75,7 +77,8 @@ class Align:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
         self._plan, self._cells = schedule.sums, len(context.topology.cells)
         self._cell = context.topology.cell_of(context.me)
-        self._part = Part(context, schedule, clock.is_overdue)
+        self._holding = holding = Holding(context, schedule, clock)
+        self._part = Part(context, schedule, clock.is_overdue, holding, self._needed_s)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
         self._comparing = Comparing(context, self.trainer)
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
@@ -83,7 +86,9 @@ class Align:
         self._watch = Watch(context, self.batons, self._part, self.trainer, lambda: self._blockers() is not None)
         self.visits: Visits | None = None
         if schedule.visits:
-            around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look, clock)
+            around = Surroundings(
+                lambda: self._part.is_closing, self.trainer.may_come, self.batons.look, clock, holding
+            )
             self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
@@ -104,10 +109,11 @@ class Align:
         if self.visits and not self._is_visiting():
             self.visits.clear_away()
 
-    async def run(self, excluded: Container[int]) -> Outcome:
+    async def run(self, decisions: Sequence[Decision]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
         self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
-        self._part.begin(excluded)
+        self._holding.begin([each for each in decisions if isinstance(each, Record)])
+        self._part.begin({each.site for each in decisions if not isinstance(each, Record)})
         self._join()
         try:
             await until(lambda: self._has_ended or self._part.is_leaving, self._changed, self._part.changed)
@@ -140,7 +146,6 @@ class Align:
         is_scored = report and report.average_loss is not None and (course.loss is None or (turn and turn.is_closing))
         before, after = (report.average_loss, report.loss_out) if report and is_scored else (None, None)
         before, after = (course.average_loss, course.loss) if after is None else (before, after)
-        progress = turn.start + end.progress * (turn.end - turn.start) if turn else 1.0
         passes, turns = course.passes + end.passes, course.turns + (turn is not None)
         return AlignStatus(
             passes=passes,
@@ -150,8 +155,8 @@ class Align:
             turn=turn.number if turn else course.turns,
             turns=max(turns + 1, self._plan.turns(self._cells) + 1) if turn and not turn.is_closing else turns,
             cells=turn.cells if turn else (),
-            progress=progress,
-            left_s=(1 - progress) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace(),
+            progress=self._progress(),
+            left_s=self._left_s(),
             cut_short=self._outcome.cut_short if self._outcome else None,
         )
 
@@ -168,6 +173,8 @@ class Align:
         end, what = own.log.end, f"turn {turn.number + 1}"
         if (blockers := self._blockers()) is not None:
             waiting.append(Waiting(f"the hand-over for {what}", context.names(blockers)))
+        if end.awaited:
+            waiting.append(self._holding.waiting(end.awaited))
         if own.is_behind():
             fellows = context.names(site for site in context.members if site != context.me)
             waiting.append(Waiting(f"a member that has the passes of {what} that it missed", fellows))
@@ -178,7 +185,7 @@ class Align:
         elif end.waits and end.lacks_trainers:
             what = f"trainers that can {'write the result of' if end.progress >= 1 else 'go on with'} the passes"
             waiting.append(Waiting(what, context.names(sorted(own.log.lit))))
-        elif end.waits > 1:
+        elif end.waits > 1 and not end.awaited:
             unready = context.names(sorted(own.log.lit - end.adders))
             waiting.append(Waiting(f"more members to be there and ready, for {what}", unready))
         return waiting
@@ -252,7 +259,7 @@ class Align:
             await race(self.batons.until_replaced(self.batons.current), self._visit(self.visits))
             self.visits.stop()
         while True:
-            baton, tag, began = self.batons.current, self.batons.rank.tag, now()
+            baton, tag, began = self.batons.current, self.batons.rank.tag, now() - self._part.held_s
             earlier, own = self.rounds, None
             if baton.turn and self._cell in steering.open_to(baton):
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
@@ -268,7 +275,7 @@ class Align:
                 self._context.emit("turn_over", number=own.turn.number, passes=end.passes, absent=len(end.absent))
                 self._slowness = own.attendance.pacing.slowness
             if self.batons.current.handover.course.turns == baton.handover.course.turns + 1:
-                self._turns_s.append(now() - began)
+                self._turns_s.append(now() - self._part.held_s - began)
 
     def _is_visiting(self) -> bool:
         """Visits take the place of the first baton's turn."""
@@ -395,6 +402,16 @@ class Align:
     def _counterpart(self, cell: int) -> int:
         members = self._context.topology.cells[cell]
         return members[self._context.topology.seat_of(self._context.me) % len(members)]
+
+    def _progress(self) -> float:
+        turn, own = self.batons.current.turn, self._own_rounds()
+        return turn.start + (own.log.end.progress if own else 0) * (turn.end - turn.start) if turn else 1.0
+
+    def _left_s(self) -> float:
+        return (1 - self._progress()) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace()
+
+    def _needed_s(self) -> float:
+        return MARGIN * (self._left_s() + self._schedule.handover_s + self._schedule.seal_s)
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule

@@ -21,10 +21,11 @@ from skerry.cell.context import Context
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import AskHeld, Baton, Handover, Sight
 from skerry.formats.status import Waiting
-from skerry.merge.align.attendance import REBOOT_S, Part
+from skerry.merge.align.attendance import Part
 from skerry.merge.align.batons import Batons
 from skerry.merge.align.rounds import Rounds
 from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.holding import REBOOT_S
 from skerry.waiting import Backoff, now, until
 
 WITNESSES = 6  # members, spread over its regions, that must all fail before a cell counts as dark
@@ -67,7 +68,7 @@ class Watch:
         order = [cell for cell in rotated(range(self._cells), baton.turn.cells[-1] + 1) if cell not in baton.dark]
         distance = 0 if rounds else order.index(self._cell) if self._cell in order else self._cells
         waits = Backoff(period_s, context.random, growth=1.0 if rounds else 2.0 if distance else 1.2)
-        due_at = math.inf  # for a dark cell
+        found_at = math.inf
         await self._sleep(LATE * usual_s + distance * period_s if distance else waits.delay_s())
         while True:
             finding = await self._look(baton, rounds, max(REBOOT_S, STUCK * usual_s))
@@ -77,7 +78,12 @@ class Watch:
                 waits = Backoff(period_s, context.random)  # its looks cost nothing meanwhile
             # Its grace begins with the first finding, so no outage counts, and ends with the look that confirms one.
             awake_s = self._awake_s()
-            due_at = min(due_at, awake_s + self._grace_s - period_s) if finding else math.inf
+            found_at = min(found_at, awake_s) if finding else math.inf
+            due_at = found_at + self._grace_s - period_s
+            if finding and not finding.is_hopeless:
+                away = [site for cell in {*finding.dark} - {*baton.dark} for site in context.topology.cells[cell]]
+                if hold_s := self._part.hold_s({*away} - self._batons.left, awake_s - found_at):
+                    self.waiting, due_at = self._part.holding.waiting(away), max(due_at, awake_s + hold_s - period_s)
             is_due = finding and (not finding.dark or self._part.is_closing or awake_s >= due_at)
             if found := finding if is_due else None:
                 self._warn(found.dark)
@@ -88,14 +94,16 @@ class Watch:
     async def _sleep(self, duration_s: float) -> bool:
         """Returns whether an outage has ended or an order has come meanwhile, which cuts a long sleep short."""
         peers, part = self._context.peers, self._part
-        before, least_s = (peers.recovered_at, part.is_closing), LEAST_PATIENCES * self._context.patience_s
+        before = peers.recovered_at, (part.is_closing, peers.standing.has_order)
+        least_s = LEAST_PATIENCES * self._context.patience_s
         deadline = now() + (min(duration_s, 2 * least_s) if part.is_closing and not self.waiting else duration_s)
         await asyncio.sleep(min(least_s, deadline - now()))
 
         def has_news() -> bool:
-            return (self.waiting is not None and peers.recovered_at != before[0]) or part.is_closing != before[1]
+            is_ordered = (part.is_closing, peers.standing.has_order) != before[1]
+            return (self.waiting is not None and peers.recovered_at != before[0]) or is_ordered
 
-        return await until(has_news, peers.changed, part.changed, timeout_s=deadline - now())
+        return await until(has_news, peers.changed, part.changed, part.holding.changed, timeout_s=deadline - now())
 
     async def _look(self, baton: Baton, rounds: Rounds | None, stuck_s: float) -> Finding | None:
         assert baton.turn

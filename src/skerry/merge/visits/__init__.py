@@ -5,6 +5,8 @@
     caller   takes the roll call of a cell, and sends its roster
     dealing  says who owns and relays what
     course   says how far the visits have come
+    absences says who has missed them, and how long that is worth waiting for
+    hold     keeps the baton meanwhile
     visit    what a member does with a roster
     closing  turns the last states into a correction that a cell holds
     states   keeps the states that the site has made, and fetches others'

@@ -14,6 +14,8 @@ from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
+from skerry.merge.holding import REBOOT_S
+from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
 from skerry.merge.visits.dealing import best_view, deal, means, owning_bytes, unusable_bytes
@@ -64,12 +66,10 @@ async def call(
 
 
 def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
-    plan = setting.context.plan
-    assert plan.align
-    since_s = clock.elapsed_s() - clock.cutoff_s
-    ending_s = plan.align.expected_s - plan.align.passes(len(plan.cells)) * setting.plan.visit_s
+    """A short wait for absent sites may make the run late, but takes no passes."""
+    plan, since_s = setting.context.plan, clock.elapsed_s() - clock.cutoff_s - min(course.held_s, REBOOT_S)
     course = replace(course, is_overdue=clock.is_overdue())
-    return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, ending_s)
+    return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, setting.ending_s)
 
 
 async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) -> Baton:
@@ -100,7 +100,7 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - rules.CAUTION * plan.visit_bytes)
     usable = [each - unusable for each in spares.values()]
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
-    laps = course.affords[cell]
+    course, laps = absences.noted(course, context.members, readings), course.affords[cell]
     least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
     senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, laps * context.random.random())]
     lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []

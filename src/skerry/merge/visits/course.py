@@ -65,16 +65,20 @@ def ordered(course: Course) -> Course:
     return course if course.closings else replace(course, is_ordered=course.progress < 1)
 
 
-def timed(plan: VisitPlan, course: Course, since_s: float, merge_s: float, ending_s: float) -> Course:
-    """Leaves time for the result and the seal, whose forecast is `ending_s`, and at least what the average took.
+def timed(plan: VisitPlan, course: Course, since_s: float, merge_s: float, forecast_s: float) -> Course:
+    """Leaves time for the result and the seal.
 
     `since_s` is the time since the cutoff by one cell's clock, and `merge_s` that from the cutoff to the deadline.
     """
-    average_s = course.average_s if course.tries else max(0.0, since_s)
-    ending_s = ENDING_SLACK * max(ending_s * course.visit_s / plan.visit_s, ending_s, average_s)
-    over_s = since_s + plan.duration_s - course.elapsed_s + ending_s - merge_s
+    course = course if course.tries else replace(course, average_s=max(0.0, since_s))
+    over_s = since_s + plan.duration_s - course.elapsed_s + ending_s(plan, course, forecast_s) - merge_s
     yielded_s = _towards(course, course.yielded_s, min(max(0.0, over_s), MOST_YIELDED * plan.duration_s))
-    return replace(course, average_s=average_s, yielded_s=yielded_s)
+    return replace(course, yielded_s=yielded_s)
+
+
+def ending_s(plan: VisitPlan, course: Course, forecast_s: float) -> float:
+    """For the result and the seal: at least what the average took."""
+    return ENDING_SLACK * max(forecast_s * course.visit_s / plan.visit_s, forecast_s, course.average_s)
 
 
 def is_over(plan: VisitPlan, course: Course) -> bool:

@@ -15,6 +15,7 @@ from skerry.fleet.cells import majority, rotated
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Baton, Course, Offer, Probe, Seen
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.visit import Setting
 from skerry.waiting import Background, Backoff, Signal, change, now, until
@@ -151,7 +152,7 @@ class Ring:
             if cells - len(dark) < majority(cells):
                 break
             context.emit("visit_skipped", number=number, cell=cell)
-            course = rules.darkened(course, cell, now() - began)
+            course = absences.noted(rules.darkened(course, cell, now() - began), self._cells[cell])
         sites = (site for cell in sorted(dark) for site in self._cells[cell])
         self.waiting = Waiting("a majority of the cells", context.names_down(sites))
         return False

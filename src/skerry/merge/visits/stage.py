@@ -36,12 +36,14 @@ from skerry.formats.visit_messages import (
 from skerry.formats.visits import VisitPlan, last_cells
 from skerry.merge.chunks import Chunks
 from skerry.merge.desk import Desk, Told
+from skerry.merge.holding import Holding
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import caller, states, views
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing, Writer, take_copy
+from skerry.merge.visits.hold import Hold
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background, Signal, now, until
@@ -75,6 +77,7 @@ class Surroundings(NamedTuple):
     is_trainer_coming: Callable[[], bool]
     trade_end: Callable[[int], Awaitable[object]]  # with a peer, if the visits are over for either
     clock: RunClock
+    holding: Holding
 
 
 class Visits:
@@ -88,6 +91,7 @@ class Visits:
         self._setting = Setting(context, plan, desk, calls, states.States(store, calls), self._views, [])
         self.ring = Ring(self._setting, store, self._tasks, around.trade_end)
         self._writer = Writer(self._setting, store, chunks, self.ring)
+        self._hold = Hold(self._setting, around.holding, self.ring, self._tasks)
         self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
         self._closing: Closing | None = None
@@ -153,6 +157,8 @@ class Visits:
             what = "write the result of" if course.closings or course.is_ordered else "go on with"
             unable = context.names([context.me] * (not self._writer.is_able))
             found.append(Waiting(f"trainers that can {what} the passes", unable))
+        elif self._is_working() and (holding := self._hold.waiting(course)):
+            found.append(holding)
         elif now() - self._moved_at > rules.LONGEST * course.visit_s + context.patience_s and not self.ring.waiting:
             if self._closing and self._is_closing:
                 found.append(self._closing.waiting())
@@ -206,6 +212,9 @@ class Visits:
     def _spare_bytes(self) -> int:
         kept_bytes = self._plan.closing_bytes + self._may_end * self._plan.result_bytes
         return self._context.account.ledger.align_room - kept_bytes
+
+    def _is_ready(self) -> bool:
+        return bool(self._setting.sizes and self._desk.lineages()) and self._desk.reading() is not None
 
     def _is_working(self) -> bool:
         return self._passing is not None and not self._passing.done()
@@ -271,7 +280,7 @@ class Visits:
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
-        self._was_awaited = not (self._setting.sizes and self._desk.lineages() and self._desk.reading() is not None)
+        self._was_awaited = not self._is_ready()
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
         self._visit = visit = Visit(self._setting, roster, tasks)
@@ -307,7 +316,7 @@ class Visits:
             before, steps = map(self._mean_steps, (baton.holders, holders))
             course = rules.idled(baton.course)
             if roster.lots:
-                course = rules.ended(baton.course, took_s, steps, has_stepped=steps != before)
+                course = await self._hold.run(rules.ended(baton.course, took_s, steps, has_stepped=steps != before))
             await self.ring.rest(course, partial(self._has_news_for, course))
             await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()
@@ -330,6 +339,8 @@ class Visits:
             return Fetched(is_coming=True)
         if request.wanted is Wanted.STEPPED:
             return Fetched(())
+        if request.wanted is Wanted.READY:
+            return Fetched(() if self._is_ready() else None)
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):

@@ -43,6 +43,13 @@ class Setting:
     views: Views
     sizes: list[int]  # of the parts; empty until the desk is open
 
+    @property
+    def ending_s(self) -> float:
+        """The forecast for the result and the seal."""
+        plan = self.context.plan
+        assert plan.align
+        return plan.align.expected_s - plan.align.passes(len(plan.cells)) * self.plan.visit_s
+
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
 

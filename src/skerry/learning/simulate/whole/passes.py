@@ -10,12 +10,14 @@ from typing import Any, NamedTuple
 from torch import Tensor
 
 from skerry.fleet.cells import rotated
-from skerry.formats.visit_messages import Lot
+from skerry.formats.visit_messages import Course, Lot
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet
+from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
 from skerry.learning.simulate.whole.worker import Sent, Worker
+from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
 from skerry.merge.visits.dealing import deal, means, owning_bytes, unusable_bytes
@@ -39,11 +41,12 @@ def take_passes(
     base: Weights,
     allowance_bytes: float,
     deaths: Mapping[int, float],
+    outage: Outage,
     scores: Callable[[Weights], dict[str, float]],
     records: Mapping[int, PassRecord],
 ) -> Passed:
     """`allowance_bytes` is what each site may send. `deaths` has the progress at which a site is gone."""
-    run, traced = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths), 0
+    run, traced = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths, outage), 0
     for cell in cycle(range(len(fleet.setup.cells))):
         if not run.visit(cell, records):
             break
@@ -54,8 +57,10 @@ def take_passes(
 
 
 class _Run:
-    def __init__(self, fleet: Fleet, base: Weights, ledger: Ledger, deaths: Mapping[int, float]) -> None:
-        self._fleet, self._ledger, self._deaths = fleet, ledger, deaths
+    def __init__(
+        self, fleet: Fleet, base: Weights, ledger: Ledger, deaths: Mapping[int, float], outage: Outage
+    ) -> None:
+        self._fleet, self._ledger, self._deaths, self._outage = fleet, ledger, deaths, outage
         self._trial, self._plan, self._cells = fleet.setup.trial, fleet.setup.visits, fleet.setup.cells
         self._random, order = random.Random(self._trial.seed), [site for cell in self._cells for site in cell]
         fleet.scatter(worker.start, [(base, order[each :: fleet.workers]) for each in range(fleet.workers)])
@@ -74,11 +79,13 @@ class _Run:
         """Returns False once there are no more."""
         plan, ledger = self._plan, self._ledger
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > self.course.progress)
-        spares = {site: ledger.left(site) for site in alive if site in self._readings and not self._is_away(site)}
+        away = self._outage.away(self.course.progress)
+        spares = {site: ledger.left(site) for site in alive if site in self._readings and site not in away}
         costs = [self._spared[site] - spare for site, spare in spares.items() if site in self._spared]
         sizes = [sum(part.values()) for part in self._parts.values()]
         unusable = max(0.0, unusable_bytes(plan, sizes, len(spares)) - rules.CAUTION * plan.visit_bytes)
         before = rules.counted(self.course, cell, [each - unusable for each in spares.values()], costs)
+        before = absences.noted(before, self._cells[cell], spares)
         senders = [site for site, spare in spares.items() if spare >= GRADIENT_MARGIN * plan.gradient_bytes]
         senders, laps = rotated(senders, before.passes), before.affords[cell]
         lots = deal(plan, sizes, means(plan, spares, laps), senders) if laps >= 1 and senders else []
@@ -94,7 +101,7 @@ class _Run:
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
         self._pass(cell, senders, lots)
-        self.course = rules.ended(after, plan.visit_s)
+        self.course = self._held(rules.ended(after, plan.visit_s))
         return True
 
     def weights(self) -> Weights:
@@ -111,9 +118,13 @@ class _Run:
         counts["retreats"] = self.steering.attempt.number
         return counts | self._counts | {f"{name}_models": each / model_bytes for name, each in (sizes | means).items()}
 
-    def _is_away(self, site: int) -> bool:
-        whole, sites = self._trial.whole, self._trial.sites
-        return site >= sites - round(whole.away * sites) and whole.away_from <= self.course.progress < whole.away_until
+    def _held(self, course: Course) -> Course:
+        """As `merge.visits.hold` does. The plan's time for visits leaves out that of the result and the seal."""
+        outage, left_s = self._outage, self._plan.duration_s - course.elapsed_s - course.held_s
+        if not (wait_s := absences.wait_s(self._plan, outage.stakes, course, left_s, 0)):
+            return course
+        took_s, back = outage.wait(course.progress, wait_s)
+        return absences.held(outage.stakes, absences.noted(course, back, back), took_s)
 
     def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""

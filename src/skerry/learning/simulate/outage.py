@@ -1,0 +1,32 @@
+"""Sites that leave in the passes and come back, and the time for which the fleet waits for them."""
+
+from collections.abc import Mapping
+
+from skerry.learning.simulate.trial import Setup
+from skerry.merge.holding import Stakes
+from skerry.merge.seal.verdict import Standing
+from skerry.merge.visits.course import MOST_SHARE
+
+
+class Outage:
+    def __init__(self, setup: Setup, standings: Mapping[int, Standing]) -> None:
+        assert setup.align
+        self._settings, sites = setup.trial.whole, setup.trial.sites
+        self._sites = set(range(sites - round(self._settings.away * sites), sites))
+        weights = {site: each.weight for site, each in standings.items()}
+        self.stakes = Stakes(setup.align, weights, {site: each.classes for site, each in standings.items()})
+        self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
+
+    def away(self, progress: float) -> set[int]:
+        is_back = progress >= self._settings.away_until and self._left_s(progress) < 1e-6
+        return set() if is_back or progress < self._settings.away_from else self._sites
+
+    def wait(self, progress: float, most_s: float) -> tuple[float, set[int]]:
+        """Returns how long it took, and who is back."""
+        away = self.away(progress)
+        took_s = min(most_s, self._left_s(progress)) if away and progress >= self._settings.away_until else most_s
+        self.held_s += took_s
+        return took_s, away - self.away(progress)
+
+    def _left_s(self, progress: float) -> float:
+        return (self._settings.away_from + self._settings.away_for - progress) * self.calm_s - self.held_s

@@ -1,0 +1,79 @@
+"""How long the passes wait for absent sites. See journal/holding-the-passes.md.
+
+Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
+a death, so they are put off for as long as they would still end by the deadline. A wrong guess costs only that time.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from functools import cached_property
+
+import numpy as np
+
+from skerry.cell.clock import RunClock
+from skerry.cell.context import Context
+from skerry.formats.class_shares import MOST_EXACT, decode_shares
+from skerry.formats.manifest import Record
+from skerry.formats.plan import AlignSchedule
+from skerry.formats.status import Waiting
+from skerry.formats.tally import Floats
+from skerry.waiting import now
+
+HELD = "absent sites, before the passes go on"
+REBOOT_S = 180.0  # enough for machines to come back
+MUCH_WEIGHT = 0.1
+OWN_SHARE, OWN_CLASSES = 0.7, 0.02  # of a class's rows; and of all classes, or of all rows
+MARGIN = 1.3  # on the time that the remaining passes should take
+
+
+class Stakes:
+    """What each site has put into the average: its weight, and its mix of classes if that is known."""
+
+    def __init__(self, schedule: AlignSchedule, weights: Mapping[int, int], classes: Mapping[int, bytes]) -> None:
+        self._weights, self._classes = weights, classes
+        self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
+
+    def wait_s(self, away: Collection[int], spare_s: float, held_s: float, among: Iterable[int] = ()) -> float:
+        """How much longer. Classes that would be lost are worth `least_s` in all, even if that makes the run late."""
+        if self.has_own_classes(away):
+            return max(0.0, spare_s, self.least_s - held_s)
+        return max(0.0, spare_s) if self._weight(away) > MUCH_WEIGHT * self._weight(among or self._weights) else 0.0
+
+    def has_own_classes(self, sites: Collection[int]) -> bool:
+        if not (lines := [self._rows[site] for site in sites if site in self._rows]):
+            return False
+        rows = self._all_rows
+        own = sum(lines) > OWN_SHARE * rows
+        return bool(own.sum() > OWN_CLASSES * np.count_nonzero(rows) or rows[own].sum() > OWN_CLASSES * rows.sum())
+
+    def _weight(self, sites: Iterable[int]) -> int:
+        return sum(self._weights.get(site, 0) for site in sites)
+
+    @cached_property
+    def _rows(self) -> dict[int, Floats]:
+        return {s: self._weights[s] * decode_shares(each, MOST_EXACT) for s, each in self._classes.items() if each}
+
+    @cached_property
+    def _all_rows(self) -> Floats:
+        return np.asarray(sum(self._rows.values()))
+
+
+class Holding:
+    """At one site, by its own clock."""
+
+    def __init__(self, context: Context, schedule: AlignSchedule, clock: RunClock) -> None:
+        self._context, self._schedule, self._clock, self._began_at = context, schedule, clock, 0.0
+        self.stakes = Stakes(schedule, {}, {})  # until the site has the average
+        self.changed = clock.moved  # also at any order
+
+    def begin(self, records: Collection[Record]) -> None:
+        weights, classes = {each.site: each.weight for each in records}, {each.site: each.classes for each in records}
+        self.stakes, self._began_at = Stakes(self._schedule, weights, classes), now()
+
+    def left_s(self) -> float:
+        """Until the seal must begin its own wait for the absent. Any order to finish asks for the result now."""
+        context, plan = self._context, self._context.plan
+        elapsed_s = max(self._clock.elapsed_s(), plan.cutoff_s + now() - self._began_at)  # if the clock is far behind
+        return 0.0 if context.peers.standing.has_order else plan.duration_s - elapsed_s - 2 * context.grace_s
+
+    def waiting(self, away: Iterable[int]) -> Waiting:
+        return Waiting(HELD, self._context.names(sorted(away)))

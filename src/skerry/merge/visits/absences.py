@@ -1,0 +1,47 @@
+"""Who has missed visits, and for how long the baton waits for them. No I/O."""
+
+import math
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from skerry.formats.align import bitmap, marked
+from skerry.formats.visit_messages import Course
+from skerry.formats.visits import VisitPlan
+from skerry.merge.holding import MARGIN, Stakes
+from skerry.merge.visits import course as rules
+
+
+def noted(course: Course, members: Iterable[int], ready: Iterable[int] = ()) -> Course:
+    """Of these members, only those that are `ready` can give a gradient."""
+    missed, ready = set(marked(course.missed)), set(ready)
+    absent = set(members) - ready
+    return replace(
+        course,
+        missed=bitmap((missed - ready) | absent),
+        away=bitmap((set(marked(course.away)) - ready) | (missed & absent)),
+        excused=bitmap(set(marked(course.excused)) - ready),
+    )
+
+
+def awaited(stakes: Stakes, course: Course) -> Collection[int]:
+    """Under churn many always miss one visit, so weight counts only from the second."""
+    missed, away = (set(marked(each)).difference(marked(course.excused)) for each in (course.missed, course.away))
+    return missed if stakes.has_own_classes(missed) else away
+
+
+def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, ending_s: float) -> float:
+    """`left_s` is until the deadline, and `ending_s` is the forecast for the result and the seal."""
+    if not course.missed or rules.is_over(plan, course):
+        return 0.0
+    visits = max(rules.visits_left(plan, course), plan.laps * len(course.affords) - course.tries)
+    visit_s = max(course.visit_s, course.elapsed_s / max(1, course.tries))
+    spare_s = left_s - rules.ending_s(plan, course, ending_s) - MARGIN * visits * visit_s
+    return stakes.wait_s(awaited(stakes, course), spare_s, course.held_s)
+
+
+def held(stakes: Stakes, course: Course, took_s: float) -> Course:
+    """One absence is waited for once."""
+    away = awaited(stakes, course)
+    excused = [*marked(course.excused), *(away if stakes.wait_s(away, math.inf, 0) else ())]
+    return replace(course, held_s=course.held_s + took_s, excused=bitmap(excused))

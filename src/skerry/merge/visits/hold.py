@@ -1,0 +1,58 @@
+"""The member that is to pass the baton on first waits for absent sites, and asks them whether they are back."""
+
+from msgspec.structs import replace
+
+from skerry.formats.status import Waiting
+from skerry.formats.visit_messages import Course, Fetch, Fetched, Wanted
+from skerry.merge.holding import Holding
+from skerry.merge.visits import absences
+from skerry.merge.visits.ring import Ring
+from skerry.merge.visits.visit import Setting
+from skerry.waiting import Background, Backoff, Signal, change, now, until
+
+ASKING_GROWTH = 1.4
+
+
+class Hold:
+    def __init__(self, setting: Setting, holding: Holding, ring: Ring, tasks: Background) -> None:
+        self._context, self._plan, self._calls = setting.context, setting.plan, setting.calls
+        self._holding, self._ring, self._tasks, self._ending_s = holding, ring, tasks, setting.ending_s
+
+    def waiting(self, course: Course) -> Waiting | None:
+        return self._holding.waiting(absences.awaited(self._holding.stakes, course)) if self._wait_s(course) else None
+
+    async def run(self, course: Course) -> Course:
+        """It ends early at a later visit."""
+        if not self._wait_s(course):
+            return course
+        stakes, ring, began, asking = self._holding.stakes, self._ring, now(), Background(self._tasks)
+        awaited, number, has_returned = sorted(absences.awaited(stakes, course)), ring.baton.number, Signal()
+        self._context.emit("passes_held", passes=course.passes, absent=len(awaited))
+
+        async def welcome(site: int) -> None:
+            nonlocal course
+            await self._until_ready(site)
+            course = absences.noted(course, [site], [site])
+            has_returned.fire()
+
+        for site in awaited:
+            asking.spawn(welcome(site))
+        try:
+            while ring.baton.number == number and (wait_s := self._wait_s(course, now() - began)):
+                await change(has_returned, ring.changed, self._holding.changed, deadline=now() + wait_s)
+        finally:
+            asking.stop()
+        return absences.held(stakes, course, now() - began)
+
+    def _wait_s(self, course: Course, so_far_s: float = 0) -> float:
+        course = replace(course, held_s=course.held_s + so_far_s)
+        return absences.wait_s(self._plan, self._holding.stakes, course, self._holding.left_s(), self._ending_s)
+
+    async def _until_ready(self, site: int) -> None:
+        peers = self._context.peers
+        if_up, if_down = (Backoff(self._calls.prompt_s, self._context.random, ASKING_GROWTH) for _ in range(2))
+        while await peers.try_ask(site, Fetch(Wanted.READY, 0), Fetched, self._calls.purpose) != Fetched(()):
+            if peers.is_up(site):
+                await if_up.sleep()
+            else:
+                await until(lambda: peers.is_up(site), peers.changed, timeout_s=if_down.delay_s())

@@ -1,0 +1,88 @@
+"""The passes wait for absent sites that matter, for as long as they would still end by the deadline."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from simulator.healing import FAULTS
+from simulator.orders import give_order
+from simulator.plans import planned_passes
+from simulator.stand_ins import StandInLearner, weight_of
+from skerry.formats.class_shares import encode_shares
+from tests.simulator.telling import DAY_S, run_to
+from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
+
+HELD = "absent sites, before the passes go on"
+
+
+def heaviest(fleet):
+    return max(fleet.plan.cells[0], key=weight_of)
+
+
+def hold(fleet):
+    while HELD not in waits(fleet):
+        fleet.run_for(5)
+        assert not fleet.events("aligned")
+    return fleet.annals.most_passes
+
+
+@pytest.fixture
+def own_classes(monkeypatch):
+    def trained(learner, steps, original=StandInLearner._trained):
+        return replace(original(learner, steps), classes=encode_shares(np.eye(16)[learner._site]))
+
+    monkeypatch.setattr(StandInLearner, "_trained", trained)
+
+
+@KINDS
+@pytest.mark.parametrize("fault", ["offline", "power", "trainers fail"])
+def test_a_heavy_site_that_is_away_for_minutes_misses_few_passes(whole, cells, fault):
+    with fleet_of(whole, cells, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        heal = FAULTS[fault](trouble, [heaviest(fleet)])
+        fleet.run_for(400)
+        assert HELD in waits(fleet) and fleet.annals.most_passes <= 7
+        heal()
+        fleet.run_for(300)
+        assert HELD not in waits(fleet)
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+@KINDS
+def test_the_wait_for_a_dead_site_costs_neither_passes_nor_the_deadline(whole, cells):
+    with fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 2)
+        trouble.crash(heaviest(fleet), power_loss=True)
+        hold(fleet)
+        run_to(fleet, "aligned")
+        assert fleet.now_s < fleet.plan.duration_s
+        assert fleet.events("aligned")[0].fields["passes"] >= planned_passes(fleet.plan) - 1
+
+
+@KINDS
+def test_an_order_that_is_not_quick_lets_the_passes_go_on(whole, cells):
+    with fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 2)
+        trouble.crash(heaviest(fleet), power_loss=True)
+        passes = hold(fleet)
+        fleet.run_for(100)
+        give_order(fleet, fleet.running()[0].site, fleet.cutoff_s)
+        fleet.run_for(200)
+        assert fleet.annals.most_passes > passes + 2
+        run_to(fleet, "aligned")
+        assert not fleet.events("aligned")[0].fields["cut_short"]
+
+
+@KINDS
+def test_a_light_site_with_a_class_of_its_own_gets_a_short_wait_where_no_time_is_spare(own_classes, whole, cells):
+    with fleet_of(whole, cells) as (fleet, trouble):
+        give_order(fleet, 0, 1000)
+        make_passes(fleet, 2)
+        trouble.crash(min(fleet.plan.cells[0], key=weight_of), power_loss=True)
+        passes = hold(fleet)
+        fleet.run_for(150)
+        assert fleet.annals.most_passes <= passes + 1
+        fleet.run_for(250)
+        assert fleet.annals.most_passes > passes + 2
+        assert fleet.run_until(lambda: fleet.events("aligned"), DAY_S)
