@@ -211,7 +211,6 @@ def test_the_manifest_names_the_pass_that_a_closing_has_gone_back_to(monkeypatch
         assert (shipped(fleet), fleet.finals[0].manifest.corrections[0].passes) == (12, 32)
 
 
-@pytest.mark.xfail(strict=True, raises=Broken, reason="the other cells cannot know that it has made passes")
 def test_an_order_keeps_the_first_turn_of_a_cell_that_is_cut_off():
     with fleet_of(False, 3) as (fleet, trouble):
         make_passes(fleet, 5)
@@ -265,6 +264,5 @@ def test_churn_leaves_a_short_run_most_of_its_whole_passes():
     assert not weather.run_seed(94000022, whole=True)[0].broken
 
 
-@pytest.mark.xfail(strict=True, reason="the other cell ends aligning before it is back, and makes up only some")
 def test_a_cell_that_is_skipped_and_comes_back_costs_no_sketched_passes():
     assert not healing.run_seed(110)[0].broken

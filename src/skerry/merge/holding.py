@@ -2,6 +2,7 @@
 
 Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
 a death, so they are put off for as long as they would still end by the deadline. A wrong guess costs only that time.
+Classes that would be lost are worth a late run: by a few minutes if they are rare, and else by the remaining passes.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -32,18 +33,25 @@ class Stakes:
         self._weights, self._classes = weights, classes
         self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
 
-    def wait_s(self, away: Collection[int], spare_s: float, held_s: float, among: Iterable[int] = ()) -> float:
-        """How much longer. Classes that would be lost are worth `least_s` in all, even if that makes the run late."""
-        if self.has_own_classes(away):
-            return max(0.0, spare_s, self.least_s - held_s)
-        return max(0.0, spare_s) if self._weight(away) > MUCH_WEIGHT * self._weight(among or self._weights) else 0.0
+    def wait_s(
+        self, away: Collection[int], left_s: float, needed_s: float, held_s: float, among: Iterable[int] = ()
+    ) -> float:
+        """For how much longer, with `left_s` until the deadline, of which the rest of the merge needs `needed_s`."""
+        classes, rows = self._own_shares(away)
+        if max(classes, rows) > OWN_CLASSES:
+            return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else left_s - needed_s)
+        is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among or self._weights)
+        return max(0.0, left_s - needed_s) if is_much else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
-        if not (lines := [self._rows[site] for site in sites if site in self._rows]):
-            return False
-        rows = self._all_rows
-        own = sum(lines) > OWN_SHARE * rows
-        return bool(own.sum() > OWN_CLASSES * np.count_nonzero(rows) or rows[own].sum() > OWN_CLASSES * rows.sum())
+        return max(self._own_shares(sites)) > OWN_CLASSES
+
+    def _own_shares(self, sites: Collection[int]) -> tuple[float, float]:
+        """Of all classes and of all rows: the classes that hardly any other site has."""
+        if not (lines := [self._rows[site] for site in sites if site in self._rows]) or not self._all_rows.any():
+            return 0.0, 0.0
+        own = sum(lines) > OWN_SHARE * (rows := self._all_rows)
+        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / rows.sum())
 
     def _weight(self, sites: Iterable[int]) -> int:
         return sum(self._weights.get(site, 0) for site in sites)

@@ -73,7 +73,12 @@ class Part:
         self.has_average = self.is_leaving = False
         self.was_restless = False  # the site's last turn
         self.is_closing = False  # by the observer's order
+        self.is_replacing = False  # the present turn is: see `steering.is_replacement`
         self.changed = Signal()
+
+    @property
+    def ends_turn(self) -> bool:
+        return self.is_closing and not self.is_replacing
 
     def begin(self, excluded: Container[int]) -> None:
         self.has_average, self.began_at, self._excluded = True, now(), excluded
@@ -99,7 +104,7 @@ class Part:
         """For how much longer the passes may be held for these sites."""
         if self.is_closing or not away:
             return 0.0
-        return self.holding.stakes.wait_s(away, self.holding.left_s() - self._needed_s(), self.held_s + so_far_s, among)
+        return self.holding.stakes.wait_s(away, self.holding.left_s(), self._needed_s(), self.held_s + so_far_s, among)
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -152,7 +157,7 @@ class Attendance:
         end, port = self._log.end, self._port
         if end.progress >= 1:
             return port.owes_result
-        offer, is_overdue = port.current(), self._part.is_overdue()
+        offer, is_overdue = port.current(), self._part.is_overdue() or self._part.is_closing
         is_awaited = offer.has_failed and not is_overdue if offer else bool(end.passes) or not is_overdue
         return port.has_work and is_awaited and self._left() > 0
 
@@ -164,7 +169,7 @@ class Attendance:
         self._changed.fire()
 
     def wants_addends(self) -> bool:
-        return self._can_pay(1) and not self._part.is_closing
+        return self._can_pay(1) and not self._part.ends_turn
 
     def guests(self) -> frozenset[int]:
         end = self._log.end
@@ -302,7 +307,7 @@ class Attendance:
     def _left(self) -> int:
         """A site that is short of bytes takes the same share off all of its turns."""
         end, offer = self._log.end, self._port.current()
-        if self._part.is_closing or (offer and offer.done):
+        if self._part.ends_turn or (offer and offer.done):
             return 0
         share = min(1.0, self._affordable() / max(1.0, self._owed_passes - end.tries))
         left = max(0, math.floor(share * (self._turn.passes - end.tries) + 0.5))

@@ -261,6 +261,7 @@ class Align:
         while True:
             baton, tag, began = self.batons.current, self.batons.rank.tag, now() - self._part.held_s
             earlier, own = self.rounds, None
+            self._part.is_replacing = steering.is_replacement(baton.handover, baton.dark)
             if baton.turn and self._cell in steering.open_to(baton):
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
             self._followed, self._unfinished = baton, baton if baton.turn else self._unfinished

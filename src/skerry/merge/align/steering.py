@@ -33,6 +33,11 @@ def open_to(baton: Baton) -> tuple[int, ...]:
     return () if turn is None else (*turn.cells, *baton.dark) if turn.is_closing else turn.cells
 
 
+def is_replacement(handover: Handover, dark: tuple[int, ...]) -> bool:
+    """Whether a dark cell may have the only passes so far. An order then lets one turn make others."""
+    return bool(dark) and not handover.model
+
+
 def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: Addend) -> tuple[Handover, str | None]:
     """From the sum of a turn's last roll call. A turn that came to nothing hands on what it was given."""
     turn, before, result, trouble = baton.turn, baton.handover, next(iter(whole.results), None), baton.trouble
@@ -66,7 +71,8 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
 def following(
     plan: AlignPlan, cells: int, baton: Baton, handover: Handover, dark: tuple[int, ...], trouble: str | None
 ) -> Baton:
-    turn = None if trouble == ORDERED else rules.next_turn(plan, handover.course, cells, dark)
+    is_over = trouble == ORDERED and not (dark != baton.dark and is_replacement(handover, dark))
+    turn = None if is_over else rules.next_turn(plan, handover.course, cells, dark)
     course = handover.course
     if turn and turn.is_closing and course.width > plan.width and course.place < cells:
         trouble = WIDENED

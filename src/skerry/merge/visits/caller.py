@@ -14,7 +14,6 @@ from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
-from skerry.merge.holding import REBOOT_S
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
@@ -66,8 +65,8 @@ async def call(
 
 
 def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
-    """A short wait for absent sites may make the run late, but takes no passes."""
-    plan, since_s = setting.context.plan, clock.elapsed_s() - clock.cutoff_s - min(course.held_s, REBOOT_S)
+    """A wait for absent sites takes no passes."""
+    plan, since_s = setting.context.plan, clock.elapsed_s() - clock.cutoff_s - course.held_s
     course = replace(course, is_overdue=clock.is_overdue())
     return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, setting.ending_s)
 
