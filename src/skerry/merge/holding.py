@@ -22,6 +22,7 @@ from skerry.waiting import now
 HELD = "absent sites, before the passes go on"
 REBOOT_S = 180.0  # enough for machines to come back
 MUCH_WEIGHT = 0.1
+REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells
 OWN_SHARE, OWN_CLASSES = 0.7, 0.02  # of a class's rows; and of all classes, or of all rows
 MARGIN = 1.3  # on the time that the remaining passes should take
 
@@ -40,7 +41,8 @@ class Stakes:
         classes, rows = self._own_shares(away)
         if max(classes, rows) > OWN_CLASSES:
             return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else left_s - needed_s)
-        is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among or self._weights)
+        is_sample = among and len(away) >= REGION_SITES
+        is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
         return max(0.0, left_s - needed_s) if is_much else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
