@@ -1,7 +1,7 @@
 """How long the passes wait for absent sites. See journal/holding-the-passes.md.
 
 Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
-a death, so they are put off for as long as they would still end by the deadline. A wrong guess costs only that time.
+a death, so they are put off for as long as they would still end in their time. A wrong guess costs only that time.
 Classes that would be lost are worth a late run: by a few minutes if they are rare, and else by the remaining passes.
 """
 
@@ -35,15 +35,15 @@ class Stakes:
         self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
 
     def wait_s(
-        self, away: Collection[int], left_s: float, needed_s: float, held_s: float, among: Iterable[int] = ()
+        self, away: Collection[int], left_s: float, spare_s: float, held_s: float, among: Iterable[int] = ()
     ) -> float:
-        """For how much longer, with `left_s` until the deadline, of which the rest of the merge needs `needed_s`."""
+        """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
         classes, rows = self._own_shares(away)
         if max(classes, rows) > OWN_CLASSES:
-            return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else left_s - needed_s)
+            return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else spare_s)
         is_sample = among and len(away) >= REGION_SITES
         is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
-        return max(0.0, left_s - needed_s) if is_much else 0.0
+        return max(0.0, spare_s) if is_much else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
         return max(self._own_shares(sites)) > OWN_CLASSES

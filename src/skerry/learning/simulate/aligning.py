@@ -121,8 +121,8 @@ class _Run:
         outage, members = self._outage, {site for cell in turn.cells for site in self._setup.cells[cell]}
         if self._missed == MISSED_PASSES:
             left_s = self._schedule.duration_s - outage.held_s - progress * outage.calm_s
-            away, needed_s = members & outage.away(progress), MARGIN * (1 - progress) * outage.calm_s
-            outage.wait(progress, outage.stakes.wait_s(away, left_s, needed_s, outage.held_s, members))
+            away, spare_s = members & outage.away(progress), left_s - MARGIN * (1 - progress) * outage.calm_s
+            outage.wait(progress, outage.stakes.wait_s(away, left_s, spare_s, outage.held_s, members))
         self._missed += bool(away := members & outage.away(progress))
         return away
 

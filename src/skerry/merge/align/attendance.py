@@ -59,10 +59,9 @@ class Part:
         schedule: AlignSchedule,
         is_overdue: Callable[[], bool],
         holding: Holding,
-        needed_s: Callable[[], float],
+        spare_s: Callable[[], float],
     ) -> None:
-        """`needed_s` is ample time for the remaining passes and the seal."""
-        self.is_overdue, self.holding, self._needed_s = is_overdue, holding, needed_s
+        self.is_overdue, self.holding, self._spare_s = is_overdue, holding, spare_s
         self.held_s = 0.0  # for which its turns have waited for absent sites
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
@@ -104,7 +103,7 @@ class Part:
         """For how much longer the passes may be held for these sites."""
         if self.is_closing or not away:
             return 0.0
-        return self.holding.stakes.wait_s(away, self.holding.left_s(), self._needed_s(), self.held_s + so_far_s, among)
+        return self.holding.stakes.wait_s(away, self.holding.left_s(), self._spare_s(), self.held_s + so_far_s, among)
 
     def leave(self) -> None:
         """For lack of bytes."""

@@ -411,8 +411,10 @@ class Align:
     def _left_s(self) -> float:
         return (1 - self._progress()) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace()
 
-    def _needed_s(self) -> float:
-        return MARGIN * (self._left_s() + self._schedule.handover_s + self._schedule.seal_s)
+    def _spare_s(self) -> float:
+        """Beyond ample time for the remaining passes and the seal."""
+        room_s = min(self._holding.left_s(), self._part.began_at + self._schedule.duration_s - now())
+        return room_s - MARGIN * (self._left_s() + self._schedule.handover_s + self._schedule.seal_s)
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule

@@ -36,12 +36,12 @@ def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, endin
         return 0.0
     visits = max(rules.visits_left(plan, course), plan.laps * len(course.affords) - course.tries)
     visit_s = max(course.visit_s, course.elapsed_s / max(1, course.tries))
-    needed_s = rules.ending_s(plan, course, ending_s) + MARGIN * visits * visit_s
-    return stakes.wait_s(awaited(stakes, course), left_s, needed_s, course.held_s)
+    room_s = min(left_s - rules.ending_s(plan, course, ending_s), plan.duration_s - course.elapsed_s - course.held_s)
+    return stakes.wait_s(awaited(stakes, course), left_s, room_s - MARGIN * visits * visit_s, course.held_s)
 
 
 def held(stakes: Stakes, course: Course, took_s: float) -> Course:
     """One absence is waited for once."""
     away = awaited(stakes, course)
-    excused = [*marked(course.excused), *(away if stakes.wait_s(away, math.inf, 0, 0) else ())]
+    excused = [*marked(course.excused), *(away if stakes.wait_s(away, math.inf, math.inf, 0) else ())]
     return replace(course, held_s=course.held_s + took_s, excused=bitmap(excused))
