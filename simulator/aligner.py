@@ -65,19 +65,20 @@ def quirk_of(site: int) -> int:
 async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearner, emit: Emit, annals: Annals) -> None:
     """The optimizer's state names the sites whose gradients are in the model, so that a manifest can be checked."""
     assert plan.align
-    sums, offer, before, shapers = plan.align.sums, Offer(), 0, 0
+    sums, offer, before, shapers = plan.align.sums, Offer(), 0, [0]
     state_bytes = sums.handover_bytes - correction_bytes(plan.layout, sums.correction_bits)
     while True:
         match order := await port.exchange(offer):
             case Begin(tag, turn, correction, state):
                 assert learner.has_average.is_set()
-                before, shapers = passes_in(correction) if correction else 0, sites_in(state, 0, b"")
+                before, shapers = passes_in(correction) if correction else 0, [sites_in(state, 0, b"")]
                 offer, base = Offer(tag), name_of(index_of(correction)).hex() if correction else None
             case Totals(totals, _, lineage, missed):
                 heard = [sites_in([total], offer.passes, offer.lineage) for total in totals]
                 assert missed == [slice for slice, sites in enumerate(heard) if not sites >> site & 1]
                 learner.heard.append(min(sites.bit_count() for sites in heard))
-                offer, shapers = Offer(offer.tag, offer.passes + 1, lineage), reduce(or_, heard, shapers)
+                offer = Offer(offer.tag, offer.passes + 1, lineage)
+                shapers.append(reduce(or_, heard, shapers[-1]))
                 annals.most_passes = max(annals.most_passes, before + offer.passes)
             case Again():
                 offer = Offer(offer.tag, offer.passes, offer.lineage)
@@ -85,9 +86,10 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 passes = before + offer.passes
                 correction = stand_in_correction(plan, offer.lineage, passes, quirk_of(site), is_last=turn.is_closing)
                 losses = 1, learner.loss(before) if before else 1, learner.loss(before + offer.passes)
-                state = [] if turn.is_closing else [encode(0, b"", shapers, state_bytes)]
-                emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=shapers, base_digest=base)
                 report = TurnReport(offer.passes, 1, *losses)
+                kept = shapers[-1 - report.undone]
+                state = [] if turn.is_closing else [encode(0, b"", kept, state_bytes)]
+                emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=kept, base_digest=base)
                 offer = replace(offer, addends=None, report=report, handover=(correction, state))
                 continue
             case _:

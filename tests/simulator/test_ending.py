@@ -13,7 +13,7 @@ from simulator.healing import shipped_passes
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps
-from skerry.formats.align import Outcome, TurnReport
+from skerry.formats.align import GIVEN_UP, Outcome, TurnReport
 from skerry.merge.align.stage import Align
 from skerry.merge.visits.course import NO_RESULT
 from tests.simulator.telling import DAY_S, run_to, status, story
@@ -57,6 +57,19 @@ def test_an_order_waits_by_name_for_a_trainer_to_write_the_passes(whole, cells, 
         assert "trainers that can write the result of the passes" in waits(fleet)
         heal()
         assert shipped(fleet) >= 5
+
+
+@KINDS
+def test_an_order_to_give_up_ends_a_run_whose_trainers_are_gone_for_good(whole, cells):
+    with pytest.raises(Broken, match="none was judged"), fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 5)
+        trouble.upset_trainers(range(4 * cells), "fails")
+        order(fleet)
+        fleet.run_for(600)
+        give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
+        assert fleet.finish(600)
+    manifest = fleet.finals[0].manifest
+    assert (manifest.cut_short, manifest.is_unjudged, manifest.corrections) == (GIVEN_UP, True, ())
 
 
 @KINDS
@@ -211,11 +224,24 @@ def test_the_manifest_names_the_pass_that_a_closing_has_gone_back_to(monkeypatch
         assert (shipped(fleet), fleet.finals[0].manifest.corrections[0].passes) == (12, 32)
 
 
+def test_a_site_that_was_only_in_the_passes_that_a_closing_has_undone_has_not_shaped_it(monkeypatch):
+    monkeypatch.setattr("simulator.aligner.TurnReport", partial(TurnReport, undone=28))
+    with fleet_of(False, 1, 5) as (fleet, trouble):
+        run_to(fleet, "manifest")
+        heal = trouble.upset_trainers([0], "bad batches")
+        make_passes(fleet, 6)
+        heal()
+        assert shipped(fleet) == status(fleet, 1).align.best_pass == 4
+        assert max(fleet.machines[1].incarnation.learner.heard) == 5
+        assert "site-0" not in fleet.finals[0].manifest.corrections[0].shaped_by
+
+
 def test_an_order_keeps_the_first_turn_of_a_cell_that_is_cut_off():
     with fleet_of(False, 3) as (fleet, trouble):
         make_passes(fleet, 5)
         fleet.timeline.after(600, trouble.isolate(fleet.plan.cells[0]))
         order(fleet, fleet.plan.cells[1][0])
+        assert shipped(fleet) >= 5
 
 
 def test_every_site_reports_a_retreat_once(monkeypatch):

@@ -1,7 +1,7 @@
 """The observer's order to end training early, and how it spreads from neighbour to neighbour.
 
-An order moves the run's cutoff, and a quick one also closes aligning. Of two orders a quick one wins, and then the
-earlier cutoff, so all sites come to agree. A site that has not heard yet is like one whose clock is slow: it may be
+An order moves the run's cutoff, and a quick one also closes aligning. Of two orders the more drastic wins, and then
+the earlier cutoff, so all sites come to agree. A site that has not heard yet is like one whose clock is slow: it may be
 late for the merge, but it votes as ever.
 
 A site tells each neighbour until that neighbour has answered. One that loses the order with its disk greets its
@@ -38,7 +38,7 @@ class FinishOrder:
         self._untold: set[int] = set()
         self._tellers: dict[Order, set[int]] = {}  # of orders by a retired key
         self._is_for_this_run: Callable[[Order], bool] = lambda _: False
-        self.quick = asyncio.Event()
+        self.quick, self.gives_up = asyncio.Event(), asyncio.Event()
         self.readiness: Callable[[], Readiness] = lambda: "ready"
 
     async def open(self, is_for_this_run: Callable[[Order], bool]) -> None:
@@ -85,7 +85,7 @@ class FinishOrder:
         """The same order by a new key does too, since every site takes that one."""
         if (held := self._order) is None:
             return True
-        new, old = (not order.quick, order.cutoff_s), (not held.quick, held.cutoff_s)
+        new, old = ((not each.gives_up, not each.quick, each.cutoff_s) for each in (order, held))
         return new < old or (new == old and self._is_genuine(order) and not self._is_genuine(held))
 
     async def _take(self, order: Order) -> None:
@@ -101,6 +101,8 @@ class FinishOrder:
         self._clock.advance_cutoff(order.cutoff_s)
         if order.quick:
             self.quick.set()
+        if order.gives_up:
+            self.gives_up.set()
         peers.standing = msgspec.structs.replace(peers.standing, has_order=True)
 
     async def _keep_telling(self, peer: int) -> None:

@@ -62,7 +62,7 @@ class Site:
             host.control_db,
             host.learner,
             host.offload,
-            self.order.quick,
+            self.order,
         )
         self._commit = self._merge.commit
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)

@@ -226,6 +226,7 @@ class Order(Message, frozen=True):
     certificate: bytes
     signature: bytes
     quick: bool = False  # and to close aligning at once
+    gives_up: bool = False  # and to seal without the passes that no trainer has written
 
 
 class Finish(Message, frozen=True, tag=22):

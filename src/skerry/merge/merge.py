@@ -4,7 +4,6 @@ Nothing but the decided seal leads from the average to a final model. Both are f
 store, so a restarted site writes them again without a quorum, and a latecomer needs only one finished neighbour.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.formats.align import Outcome
@@ -45,10 +45,9 @@ class Merge:
         control_db: Disk,
         learner: Learner,
         offload: Offload,
-        quick: asyncio.Event,
+        order: FinishOrder,
     ) -> None:
-        """`quick` is set by an order to close aligning."""
-        self._context, self._member, self._quick = context, member, quick
+        self._context, self._member, self._order = context, member, order
         self._learner, self._offload, self._codec = learner, offload, Codec.of(context.plan)
         self._store = store = PieceStore(context, piece_db)
         self.commit = Commit(context, voter, member, clock, store, control_db, self._codec, learner, offload)
@@ -56,7 +55,7 @@ class Merge:
         schedule = context.plan.align
         self.align = Align(context, schedule, store, chunks, learner, offload, member, clock) if schedule else None
         self._assessor = Assessor(context, clock, store, chunks, learner, lambda: self._disk_failure or store.failure)
-        self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set, clock)
+        self.sealing = Sealing(context, voter, store, self._assessor, order.quick.is_set, clock)
         self.average: Manifest | None = None  # once it is on disk
         self._disk_failure: str | None = None
 
@@ -132,8 +131,10 @@ class Merge:
         assert align and schedule
 
         async def close_when_ordered() -> None:
-            await self._quick.wait()
+            await self._order.quick.wait()
             align.close()
+            await self._order.gives_up.wait()
+            align.give_up()
 
         await self._member.caught_up.wait()
         self._context.tasks.spawn(close_when_ordered())

@@ -35,6 +35,7 @@ _UNJUDGED = (
     "the sites have yet to compare their raw readings and agree on scales, so the model would be poor, and one site "
     "in a wrong unit would spoil it. Try again once `status` shows exchanges, or add --anyway"
 )
+_TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
 _GOES_ON = "The passes wait for absent sites, so this order lets them go on. To end aligning instead, add --quick."
 _ALIGNS_ON = "The fleet is aligning, as the earlier order asked. To end that too, add --quick."
@@ -51,7 +52,7 @@ class Ordered:
     awaited: tuple[str, ...] = ()  # the silent sites of the cells that were seen to lack one
 
 
-async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = False) -> Ordered:
+async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = False, gives_up: bool = False) -> Ordered:
     """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
     plan, reasons, silent, heard = bundle.plan, list[str](), set[int](), set[int]()
     async with observing(bundle, ordering=True) as observer:
@@ -90,7 +91,10 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     if readiness.count("unjudged") > readiness.count("ready"):
                         raise BadInput(_UNJUDGED)
                 is_aligning = any(reply.aligning for reply in replies.values())
-                quick |= any(reply.quick for reply in replies.values())
+                was_quick = any(reply.quick for reply in replies.values())
+                if gives_up and not was_quick:
+                    raise BadInput(_TOO_SOON)
+                quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
                     is_first = known_s == plan.cutoff_s
                     cells = await ask(_of_each_cell(plan), None) if is_first else {}
@@ -101,7 +105,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
                 if ordered.cutoff_s == plan.cutoff_s and not (quick or is_holding):
                     return _awaiting(ordered, plan, silent - heard)
-                order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick)
+                order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick, gives_up=gives_up)
                 batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
             if len(ordered.told) >= ENOUGH_SITES:

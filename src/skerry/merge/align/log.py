@@ -120,6 +120,9 @@ class Log:
     def has_applied(self, passes: int, lineage: bytes) -> bool:
         return not passes or (passes <= self.end.passes and self.has_lineage(self.pass_rounds[passes - 1] + 1, lineage))
 
+    def after_pass(self, passes: int) -> Position:
+        return self.positions[self.pass_rounds[passes - 1] + 1] if passes < self.end.passes else self.end
+
     def missed(self, position: Position) -> frozenset[int]:
         """The absent sites that are worth a wait, if there are many."""
         missed = (position.absent - position.spent) & self.lit

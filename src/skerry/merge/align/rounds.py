@@ -42,7 +42,7 @@ class Setting:
     offload: Offload
     part: Part
     left: Container[int]  # peers that take no more part
-    next_baton: Callable[[Position, Addend], Baton]  # from the last roll call's sum
+    next_baton: Callable[[Log, Addend], Baton]  # from the last roll call's sum
 
 
 class Rounds:
@@ -329,7 +329,7 @@ class Rounds:
             back=whole.back,
             slow=whole.slow,
             must_wait=must_wait,
-            baton=self._setting.next_baton(end, whole) if end.progress >= 1 and not must_wait else None,
+            baton=self._setting.next_baton(self.log, whole) if end.progress >= 1 and not must_wait else None,
             links=tuple(filter(heard.issuperset, whole.links)),
             unsettles=bool(missing),
             lacks_trainers=lacks_trainers(end, whole),

@@ -16,7 +16,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES, AlignStatus, Outcome, Turn
+from skerry.formats.align import GIVEN_UP, ORDERED, SHORT_OF_BYTES, AlignStatus, Outcome, Turn
 from skerry.formats.align_messages import (
     Addend,
     AlignReply,
@@ -78,7 +78,7 @@ class Align:
         self._plan, self._cells = schedule.sums, len(context.topology.cells)
         self._cell = context.topology.cell_of(context.me)
         self._holding = holding = Holding(context, schedule, clock)
-        self._part = Part(context, schedule, clock.is_overdue, holding, self._needed_s)
+        self._part = Part(context, schedule, clock.is_overdue, holding, self._spare_s)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
         self._comparing = Comparing(context, self.trainer)
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
@@ -99,7 +99,7 @@ class Align:
         self._left_with: Handover | None = None
         self._outcome: Outcome | None = None
         self._tasks = Background(context.tasks)
-        self._has_joined = False
+        self._has_joined = self._has_given_up = False
         self._changed = Signal()
 
     async def open(self) -> None:
@@ -111,15 +111,22 @@ class Align:
 
     async def run(self, decisions: Sequence[Decision]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
+        baton: Baton | None = None
+
+        async def end() -> None:
+            nonlocal baton
+            await until(lambda: self._has_ended or self._part.is_leaving, self._changed, self._part.changed)
+            baton = self.batons.current if self._has_ended else await self._leave()
+
         self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
         self._holding.begin([each for each in decisions if isinstance(each, Record)])
         self._part.begin({each.site for each in decisions if not isinstance(each, Record)})
         self._join()
         try:
-            await until(lambda: self._has_ended or self._part.is_leaving, self._changed, self._part.changed)
-            baton = self.batons.current if self._has_ended else await self._leave()
+            await race(end(), until(lambda: self._has_given_up, self._changed))
         finally:
             self.stop()
+        baton = baton or replace(self.batons.current, trouble=GIVEN_UP)
         self._outcome, passes = steering.outcome_of(self._plan, self._cells, baton), baton.handover.course.passes
         self._context.emit("aligned", passes=passes, cut_short=self._outcome.cut_short)
         return self._outcome
@@ -136,6 +143,11 @@ class Align:
         self._part.is_closing = True
         self._part.changed.fire()
 
+    def give_up(self) -> None:
+        """Go to the seal with the last model that was handed on, if any."""
+        self._has_given_up = True
+        self._changed.fire()
+
     def status(self) -> AlignStatus | None:
         if not self._part.has_average:
             return None
@@ -147,9 +159,10 @@ class Align:
         before, after = (report.average_loss, report.loss_out) if report and is_scored else (None, None)
         before, after = (course.average_loss, course.loss) if after is None else (before, after)
         passes, turns = course.passes + end.passes, course.turns + (turn is not None)
+        undone = baton.handover.model.undone if baton.handover.model else 0
         return AlignStatus(
             passes=passes,
-            best_pass=0 if before is not None and after is not None and after >= before else passes,
+            best_pass=0 if before is not None and after is not None and after >= before else passes - undone,
             loss_before=before,
             loss_after=after,
             turn=turn.number if turn else course.turns,
@@ -232,7 +245,7 @@ class Align:
             if not (own and own.tag == rank_of(baton).tag):
                 return baton.handover
             alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (self._context.me,), results=(result,))
-            return steering.after_turn(self._plan, self._cells, baton, own.log.end, alone)[0]
+            return steering.after_turn(self._plan, self._cells, baton, own.log, alone)[0]
 
         if current.course.passes > baton.handover.course.passes:
             return current
@@ -370,11 +383,11 @@ class Align:
         self._context.emit("turn_skipped", dark=finding.dark, trouble=trouble)
         self.batons.announce(self._following(baton, finding.handover, finding.dark, trouble))
 
-    def _next_baton(self, end: Position, whole: Addend) -> Baton:
+    def _next_baton(self, log: Log, whole: Addend) -> Baton:
         baton, peers = self._followed, self._context.peers
         assert baton and baton.turn
-        handover, trouble = steering.after_turn(self._plan, self._cells, baton, end, whole)
-        if baton.turn.is_closing and end.tries >= baton.turn.passes:  # so an order came too late to cut anything
+        handover, trouble = steering.after_turn(self._plan, self._cells, baton, log, whole)
+        if baton.turn.is_closing and log.end.tries >= baton.turn.passes:  # so an order came too late to cut anything
             return Baton(baton.number + 1, handover, None, baton.dark, trouble)
         dark = tuple(cell for cell in baton.dark if baton.turn.is_closing or not peers.is_up(self._counterpart(cell)))
         return self._following(baton, handover, dark, trouble)

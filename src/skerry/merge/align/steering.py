@@ -2,11 +2,21 @@
 
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES, AlignPlan, Candidate, Course, Outcome, TurnReport, bitmap
+from skerry.formats.align import (
+    GIVEN_UP,
+    ORDERED,
+    SHORT_OF_BYTES,
+    AlignPlan,
+    Candidate,
+    Course,
+    Outcome,
+    TurnReport,
+    bitmap,
+)
 from skerry.formats.align_messages import Addend, Baton, Handover
 from skerry.merge.align import course as rules
 from skerry.merge.align.attendance import shortfall
-from skerry.merge.align.log import Position
+from skerry.merge.align.log import Log
 from skerry.merge.visits.stage import Result
 
 STUCK = "the members of a turn could not go on with it"
@@ -38,9 +48,10 @@ def is_replacement(handover: Handover, dark: tuple[int, ...]) -> bool:
     return bool(dark) and not handover.model
 
 
-def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: Addend) -> tuple[Handover, str | None]:
+def after_turn(plan: AlignPlan, cells: int, baton: Baton, log: Log, whole: Addend) -> tuple[Handover, str | None]:
     """From the sum of a turn's last roll call. A turn that came to nothing hands on what it was given."""
     turn, before, result, trouble = baton.turn, baton.handover, next(iter(whole.results), None), baton.trouble
+    end = log.end
     assert turn
     course = rules.after(plan, before.course, turn, result.report if result else TurnReport(0), cells)
     lacking, is_late = shortfall(whole), bool(whole.late) and end.tries < turn.passes
@@ -61,9 +72,10 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     if not result:
         return replace(before, course=replace(course, adjusts=before.course.adjusts)), trouble
     passes = end.passes + (before.model.passes if before.model else 0)
-    shaped_by = bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
+    kept = log.after_pass(max(1, end.passes - result.report.undone))
+    shaped_by = bitmap([*kept.shapers, *(before.model.shapers if before.model else ())])
     model = Candidate(result.correction, turn.number, passes, shaped_by, turn.cells, course.adjusts, result.maker)
-    model = replace(model, finished_by=bitmap(end.finishers), undone=result.report.undone)
+    model = replace(model, finished_by=bitmap(kept.finishers), undone=result.report.undone)
     best = before.model if course.best_turn != before.course.best_turn else before.best
     return Handover(course, model, result.state, best), trouble
 
@@ -89,5 +101,9 @@ def outcome_of(plan: AlignPlan, cells: int, baton: Baton) -> Outcome:
         done = course.effort / (plan.site_passes * cells)
     else:
         done = course.passes / plan.passes(cells)
-    is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble not in (ORDERED, WIDENED)
+    is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble not in (
+        ORDERED,
+        GIVEN_UP,
+        WIDENED,
+    )
     return Outcome(candidates, None if is_whole else baton.trouble, course.is_falling)
