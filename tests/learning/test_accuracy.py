@@ -8,10 +8,11 @@ not shrink with it.
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.learning.simulate import members
 from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Aligning, Trial
+from skerry.learning.simulate.trial import Aligning, Trial, WholePasses
 
 FOLDER = Path(__file__).with_name("workloads")
 DIGITS = Path(__file__).parents[2] / "experiments" / "workloads" / "figures_shallow.py"
@@ -69,7 +70,13 @@ def test_one_site_of_four_that_flips_a_sign_does_not_ruin_the_model():
     assert run(trial(FOLDER / "flipped.py", 100, 16, sites=4, seed=1, steps=256))["r2"] > 99.7 - 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the passes fit only the sites that are there")
+def test_sketched_passes_wait_for_two_sites_of_five(tmp_path):
+    settings = trial(FOLDER / "clusters.py", 100, 64, sites=5, seed=1, steps=256, cache=str(tmp_path))
+    outage = WholePasses(away=0.4, away_from=0.1, away_for=0.9)
+    assert run(replace(settings, whole=outage))["accuracy"] > run(settings)["accuracy"] - 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="away until the deadline, they are taken for dead")
 def test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points(monkeypatch, tmp_path):
     """They are back in time to judge the correction."""
 

@@ -24,7 +24,12 @@ REBOOT_S = 180.0  # enough for machines to come back
 MUCH_WEIGHT = 0.1
 REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells
 OWN_SHARE, OWN_CLASSES = 0.7, 0.02  # of a class's rows; and of all classes, or of all rows
-MARGIN = 1.3  # on the time that the remaining passes should take
+MARGIN = 1.25  # on the wait and on the remaining passes, whose pace without the absent is not yet known
+
+
+def spare_s(room_s: float, needed_s: float, held_s: float) -> float:
+    """Of the room that is left after a wait of `held_s`."""
+    return (room_s + held_s) / MARGIN - needed_s - held_s
 
 
 class Stakes:

@@ -71,6 +71,8 @@ class Steering(Struct, frozen=True, array_like=True):
     early: bytes = b""  # a bit for each site that `is_unlike` speaks for. Only those set the decay, if there are any
     worse: Harm = Harm()  # in this attempt: the views, against the average
     by_heart: Harm = Harm()  # withheld rows, against trained ones
+    seen: bytes = b""  # each site's last visit, in two bytes, while a retreat may come
+    away: int = 0  # the most visits that lay between two of any site's, less those that have followed since
 
     @property
     def sites(self) -> int:
@@ -122,7 +124,7 @@ def steer(
     adjusts = adjusts and (last.adjusts or now.leaning > MOST_LEANING)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
     shares = _shares(now, readings)
-    now = _tried(settings.pace, now, readings, shares, progress)
+    now = _tried(settings.pace, _attended(now, [*readings, *found], progress), readings, shares, progress)
     fresh = (now.sites - last.sites) / max(1, now.sites)
     evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
     decay = evenness * decay_for(settings.pace, None if is_unlike else now.overfit)
@@ -160,6 +162,16 @@ def _tried(
     if worse.is_clear(now.sites) or by_heart.is_clear(now.sites):
         attempt, worse, by_heart = Attempt(attempt.number + 1, progress), Harm(), Harm()
     return replace(now, attempt=attempt, worse=worse, by_heart=by_heart)
+
+
+def _attended(now: Steering, members: list[int], progress: float) -> Steering:
+    """A member that has restarted does not know whether it has missed visits."""
+    if progress > LAST_RETREAT:
+        return replace(now, seen=b"")
+    seen = np.frombuffer(now.seen.ljust(2 * max(members, default=-1) + 2, b"\0"), "<u2").astype(np.int64)
+    away = max(now.away - 1, now.visits - int(seen[members].min(initial=now.visits)))
+    seen[members] = now.visits
+    return replace(now, seen=seen.astype("<u2").tobytes(), away=away)
 
 
 def _beside_the_average(reading: Reading, is_redrawn: bool) -> tuple[Loss, Loss]:

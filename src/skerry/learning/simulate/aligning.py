@@ -21,7 +21,7 @@ from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.passes import take_passes
 from skerry.merge.align.course import after, next_turn
 from skerry.merge.align.log import MISSED_PASSES
-from skerry.merge.holding import MARGIN
+from skerry.merge.holding import spare_s
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.model import layout_of
 from skerry.tensors.addends import add
@@ -121,8 +121,9 @@ class _Run:
         outage, members = self._outage, {site for cell in turn.cells for site in self._setup.cells[cell]}
         if self._missed == MISSED_PASSES:
             left_s = self._schedule.duration_s - outage.held_s - progress * outage.calm_s
-            away, spare_s = members & outage.away(progress), left_s - MARGIN * (1 - progress) * outage.calm_s
-            outage.wait(progress, outage.stakes.wait_s(away, left_s, spare_s, outage.held_s, members))
+            needed_s = (1 - progress) * outage.calm_s
+            away, free_s = members & outage.away(progress), spare_s(left_s, needed_s, outage.held_s)
+            outage.wait(progress, outage.stakes.wait_s(away, left_s, free_s, outage.held_s, members))
         self._missed += bool(away := members & outage.away(progress))
         return away
 

@@ -81,6 +81,7 @@ class Member:
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
         self._trained = self._withheld = Loss()
         self._visit, self._is_redrawn, self._drawn = steering.visits, steering.is_redrawn, (Loss(), Loss())
+        self._compared_at = self._compared_at or steering.visits - steering.away
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
             with replica.norms.watched():

@@ -59,7 +59,7 @@ class Part:
         schedule: AlignSchedule,
         is_overdue: Callable[[], bool],
         holding: Holding,
-        spare_s: Callable[[], float],
+        spare_s: Callable[[float], float],
     ) -> None:
         self.is_overdue, self.holding, self._spare_s = is_overdue, holding, spare_s
         self.held_s = 0.0  # for which its turns have waited for absent sites
@@ -103,7 +103,8 @@ class Part:
         """For how much longer the passes may be held for these sites."""
         if self.is_closing or not away:
             return 0.0
-        return self.holding.stakes.wait_s(away, self.holding.left_s(), self._spare_s(), self.held_s + so_far_s, among)
+        held_s = self.held_s + so_far_s
+        return self.holding.stakes.wait_s(away, self.holding.left_s(), self._spare_s(held_s), held_s, among)
 
     def leave(self) -> None:
         """For lack of bytes."""

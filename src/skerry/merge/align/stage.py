@@ -47,7 +47,7 @@ from skerry.merge.align.rounds import Rounds, Setting
 from skerry.merge.align.trainer_port import TrainerPort, Work
 from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
-from skerry.merge.holding import MARGIN, Holding
+from skerry.merge.holding import Holding, spare_s
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.stage import Surroundings, Visits
@@ -424,10 +424,9 @@ class Align:
     def _left_s(self) -> float:
         return (1 - self._progress()) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace()
 
-    def _spare_s(self) -> float:
-        """Beyond ample time for the remaining passes and the seal."""
+    def _spare_s(self, held_s: float) -> float:
         room_s = min(self._holding.left_s(), self._part.began_at + self._schedule.duration_s - now())
-        return room_s - MARGIN * (self._left_s() + self._schedule.handover_s + self._schedule.seal_s)
+        return spare_s(room_s, self._left_s() + self._schedule.handover_s + self._schedule.seal_s, held_s)
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule

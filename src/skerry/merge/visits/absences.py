@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Course
 from skerry.formats.visits import VisitPlan
-from skerry.merge.holding import MARGIN, Stakes
+from skerry.merge.holding import Stakes, spare_s
 from skerry.merge.visits import course as rules
 
 
@@ -37,7 +37,9 @@ def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, endin
     visits = max(rules.visits_left(plan, course), plan.laps * len(course.affords) - course.tries)
     visit_s = max(course.visit_s, course.elapsed_s / max(1, course.tries))
     room_s = min(left_s - rules.ending_s(plan, course, ending_s), plan.duration_s - course.elapsed_s - course.held_s)
-    return stakes.wait_s(awaited(stakes, course), left_s, room_s - MARGIN * visits * visit_s, course.held_s)
+    return stakes.wait_s(
+        awaited(stakes, course), left_s, spare_s(room_s, visits * visit_s, course.held_s), course.held_s
+    )
 
 
 def held(stakes: Stakes, course: Course, took_s: float) -> Course:

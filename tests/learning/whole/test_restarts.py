@@ -1,0 +1,41 @@
+"""Only a site that has really missed visits is excused for what the model has lost on its rows."""
+
+from unittest import mock
+
+import pytest
+from torch import nn
+
+from skerry.formats.whole import WholeSettings
+from skerry.learning.whole.member import Member
+from skerry.learning.whole.replica import Replica
+from skerry.whole.steering import Loss, Steering, steer
+
+SITES, VISITS, SETTINGS = 8, 100, WholeSettings()
+
+
+def returning(value):
+    yield from ()
+    return value
+
+
+def started():
+    source = mock.Mock(classes={}, begin_pass=lambda *_: 0, fit=lambda _: returning(None))
+    source.shift.evidence.return_value = ()
+    return Member(Replica(nn.Linear(2, 2), 512), source, SETTINGS.coding, 1000, 48, cells=2), source
+
+
+@pytest.mark.parametrize(("missed", "retreats"), [(0, 1), (20, 0)])
+def test_harm_that_sites_find_after_a_restart_counts_unless_they_were_away(missed, retreats):
+    members, steering = [started() for _ in range(SITES)], Steering()
+    for visit in range(36):
+        if visit == 30:
+            members[:4] = [started() for _ in range(4)]
+        present = [site for site in range(visit % 2, SITES, 2) if site >= 4 or not 30 - missed <= visit < 30]
+        readings = {site: members[site][0].reading() for site in present}
+        steering = steer(SETTINGS, steering, readings, visit / VISITS, 1 / VISITS)
+        for site in present:
+            member, source = members[site]
+            losses = 900 if visit >= 30 and site < 4 else 100, 100  # of the view, and of the average
+            source.steering_loss.side_effect = [returning(Loss(each, 100)) for each in losses]
+            assert not [*member.send(steering, 48), *member.score_view(), *member.score_average()]
+    assert steering.attempt.number == retreats
