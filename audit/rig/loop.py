@@ -31,7 +31,8 @@ def train(bundle, task, rows):
             batches += 1
         updates = int(max((state["step"] for state in optimizer.state.values()), default=0))
         counts = {"batches": batches, "steps": run.steps, "optimizer": updates, "scheduler": scheduler.last_epoch}
-        (bundle / "loop.json").write_text(json.dumps(counts))
+        (unfinished := bundle / "loop.part").write_text(json.dumps(counts))
+        unfinished.rename(bundle / "loop.json")
         run.final_model()
         return 3 if any(entry.site == bundle.name for entry in run.manifest.excluded) else 0
 

@@ -177,7 +177,8 @@ def align_own_loop(stage):
     victim.restart()
     claim_goes_on(fleet, fleet.others([victim]), passes)
     for site in fleet.others([victim]):
-        counts = json.loads((site.bundle / "loop.json").read_text())
+        fleet.until(f"the loop of {site} ends", (path := site.bundle / "loop.json").exists)
+        counts = json.loads(path.read_text())
         stood_still = counts["batches"] > counts["steps"] == counts["optimizer"] == counts["scheduler"]
         fleet.claim("passes step neither the optimizer nor the scheduler", stood_still, counts)
 
