@@ -20,6 +20,7 @@ from skerry.learning.align.made_judging import made_tally
 from skerry.learning.retention import keeper
 from skerry.learning.retention.twin import Inputs
 from skerry.learning.simulate import aligning
+from skerry.merge.seal import hearing
 from skerry.merge.seal.verdict import Verdict
 from skerry.tasks.loading import FleetInfo, SiteInfo
 from skerry.tasks.model import load_tensors, state_of, tensors_of
@@ -54,7 +55,7 @@ def compare(setup, weights):
 def align(setup, averaged, scores):
     for keeps in (False, True) if setup.trial.init_from else (True,):
         keeping = nullcontext() if keeps else patch.object(keeper, "keep")
-        with keeping, patch.object(aligning, "verdict", lambda *_: Verdict(True)):
+        with keeping, patch.object(hearing, "verdict", lambda *_: Verdict(True)):
             final, figures = aligning.align(setup, averaged, scores)
         if setup.trial.init_from:
             compare(setup, {"parent": tensors_of(setup.initial), "average": averaged, "final": final})

@@ -21,7 +21,7 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate import aligning, members, run
 from skerry.learning.simulate.fleet import use_one_core
 from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.merge.seal.verdict import verdict
+from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import load_tensors
 
@@ -59,7 +59,9 @@ def record(settings):
         pooled = judged(fleet, correction, adjusts=adjusts, **others)
         if "shares" not in found:
             average, final = fleet.corrected([]), fleet.corrected(correction)
-            found.update(adjusts=adjusts, improves=verdict(pooled, None, fleet.standings()).ships, shares={})
+            found.update(
+                adjusts=adjusts, improves=verdict(pooled.withheld, None, [Standing(1, True, True)]).ships, shares={}
+            )
             for share in SHARES:
                 weights = {
                     name: torch.lerp(each.double(), final[name].double(), share) for name, each in average.items()

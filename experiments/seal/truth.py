@@ -10,6 +10,7 @@ from skerry.formats.score import IN_POINTS
 from skerry.learning.simulate import aligning, run
 from skerry.learning.simulate.members import Members
 from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.merge.seal import hearing
 from skerry.merge.seal.verdict import verdict
 
 
@@ -34,7 +35,7 @@ def compare(settings):
 
     with (
         patch.object(Members, "judged", judge),
-        patch.object(aligning, "verdict", decide),
+        patch.object(hearing, "verdict", decide),
         patch.object(run, "align", align),
     ):
         run.run(trial_of(settings))

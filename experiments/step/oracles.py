@@ -35,7 +35,12 @@ def trial(settings):
         loss = pooled.CellGradients._loss
         pooled.CellGradients._loss = lambda *given: torch.autocast("cpu", torch.bfloat16)(loss)(*given).float()
     if oracle.get("initial"):
-        run._trained_or_cached = lambda setup: ({k: v.clone() for k, v in tensors_of(setup.initial).items()}, {}, {})
+        run._trained_or_cached = lambda setup: (
+            {k: v.clone() for k, v in tensors_of(setup.initial).items()},
+            {},
+            {},
+            [],
+        )
     if oracle.get("narrow"):
         course._widened = lambda course, *_: course
     class_mix.ClassMix.shift = functools.cache(class_mix.ClassMix.shift)

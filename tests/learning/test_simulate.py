@@ -8,7 +8,8 @@ from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.training import train
-from skerry.learning.simulate.trial import Faults, Trial, set_up
+from skerry.learning.simulate.trial import Aligning, Faults, Trial, set_up
+from skerry.merge.seal.verdict import Verdict
 
 SMALL = {"task": "tiny", "sites": 5, "steps": 96, "gossip": 4.0}
 
@@ -57,6 +58,14 @@ def test_a_site_that_never_compared_its_raw_readings_contributes_nothing(tmp_pat
     with Fleet(set_up(Trial(str(task), 4, steps=96, gossip=20, faults=Faults(lost=lost)))) as fleet:
         train(fleet)
         assert fleet.each_site(lambda site: site.mixer.may_contribute) == [not lost] * 4
+
+
+def test_the_seal_knows_as_much_of_a_simulated_site_that_dies_as_of_a_real_one(monkeypatch):
+    seen = []
+    monkeypatch.setattr("skerry.merge.seal.hearing.verdict", lambda *given: seen.extend(given[2]) or Verdict(True))
+    figures(task="tests.learning.workloads.clusters", steps=32, budget=100, align=Aligning(most_passes=16, dead=0.2))
+    dead = next(each for each in seen if not each.has_scored)
+    assert dead.classes and dead.class_means and dead.own_scores.withheld < 100
 
 
 def test_sketches_beat_the_other_ways_to_spend_the_bytes():

@@ -5,13 +5,12 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
-from itertools import chain
 from typing import TypeVar
 
 import torch
 
 from skerry.formats.align import Course, Turn
-from skerry.formats.withheld import pool
+from skerry.formats.manifest import Record
 from skerry.learning.align.shared import Handover
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet, Shard
@@ -22,7 +21,8 @@ from skerry.learning.simulate.whole.passes import take_passes
 from skerry.merge.align.course import after, next_turn
 from skerry.merge.align.log import MISSED_PASSES
 from skerry.merge.holding import spare_s
-from skerry.merge.seal.verdict import Standing, verdict
+from skerry.merge.seal.canvass import added
+from skerry.merge.seal.hearing import Hearing
 from skerry.tasks.model import layout_of
 from skerry.tensors.addends import add
 from skerry.whole.contradiction import Finding, Fit, contradicting, is_doubtful
@@ -32,6 +32,8 @@ Scorer = Callable[[Weights], Figures]
 Aligned = tuple[list[list[bytes]], bool, Figures]  # corrections, the best first, and whether the loss was adjusted
 T = TypeVar("T")
 
+FINISHED = 0.95  # of aligning: a site that dies later counts as having been in the last passes
+
 
 def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Figures]:
     """The final weights, and what aligning did and spent."""
@@ -40,11 +42,10 @@ def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Fig
         candidates, adjusts, figures = (
             run.whole_passes() if setup.align and setup.align.visits else run.sketched_turns()
         )
-        judged = [pool(run.each(Members.judged, each, records=run.records, adjusts=adjusts)) for each in candidates]
-        standings = list(run.standings.values())
-    sealed = next((number for number, found in enumerate(judged) if verdict(found, setup.metric, standings).ships), 2)
-    models = {"loss_before": judged[0].average, "loss_after": judged[0].final}
-    losses = {name: judged[0].scores(model).get("loss", 0.0) for name, model in models.items() if model}
+        heard = [run.hear(each, adjusts=adjusts) for each in candidates]
+    sealed, sums = next((number for number, each in enumerate(heard) if each.verdict.ships), 2), heard[0].sums
+    models = {"loss_before": sums.average, "loss_after": sums.final}
+    losses = {name: sums.scores(model).get("loss", 0.0) for name, model in models.items() if model}
     figures |= {f"left_out_{site}": each.left_out for site, each in run.records.items() if each.left_out}
     final = run.own.corrected(candidates[sealed] if sealed < len(candidates) else [])
     return final, figures | {"candidate": sealed, "adjusts": adjusts} | losses
@@ -70,16 +71,23 @@ class _Run:
         return own
 
     @cached_property
-    def standings(self) -> dict[int, Standing]:
-        return dict(zip(chain(*self.each(Members.sites)), chain(*self.each(Members.standings)), strict=True))
+    def _contributions(self) -> dict[int, Record]:
+        untrained = {each.site: each for part in self.each(Members.untrained_records) for each in part}
+        return {**untrained, **self._setup.records}
 
     @cached_property
     def _outage(self) -> Outage:
-        return Outage(self._setup, self.standings if self._trial.whole.away else {})
+        return Outage(self._setup, self._contributions if self._trial.whole.away else {})
 
     def each(self, method: Callable[..., T], *args: object, **kwargs: object) -> list[T]:
         assert self.own
         return self._workers.each_shard(_call, method, args, kwargs)
+
+    def hear(self, correction: list[bytes], *, adjusts: bool) -> Hearing:
+        setup, records = self._setup, self._contributions
+        said = added(self.each(Members.judged, correction, records=self.records, adjusts=adjusts))
+        finishers = [site for site in records if self._deaths.get(site, 1) > FINISHED]
+        return Hearing(setup.regions, records, finishers, said, setup.metric, gossips=setup.gossip.rounds > 0)
 
     def sketched_turns(self) -> Aligned:
         plan, course, cells = self.own.plan, Course(), len(self._setup.cells)

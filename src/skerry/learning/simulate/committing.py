@@ -26,7 +26,7 @@ def _codec(setup: Setup, bits: float) -> Codec:
 
 
 def _weight(site: Site) -> int:
-    return site.rows if site.takes_part and site.mixer.may_contribute else 0
+    return site.weight
 
 
 def _sum(shard: Shard, bits: float, typical_weight: float) -> bytes | None:

@@ -9,10 +9,10 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, label_counts, row_count
+from skerry.data.batches import Data, row_count
 from skerry.formats.align import Turn
-from skerry.formats.class_shares import encode_shares
-from skerry.formats.withheld import Withheld, pool
+from skerry.formats.manifest import Record
+from skerry.formats.messages import Assessment
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.shared import Handover, SharedModel
@@ -20,9 +20,11 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.retention import keeper
 from skerry.learning.simulate.pooled import CellGradients
+from skerry.learning.simulate.site import classes_of
 from skerry.learning.simulate.trial import Setup, Trial
 from skerry.learning.whole.task_source import task_fit
-from skerry.merge.seal.verdict import Standing
+from skerry.merge.seal.canvass import added
+from skerry.merge.seal.hearing import testimony
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
 from skerry.tasks.undo import random_state_kept
@@ -134,36 +136,29 @@ class Members:
         )
         return copy.deepcopy(tensors_of(self._model))
 
-    def judged(self, correction: Sequence[bytes], *, adjusts: bool, records: Mapping[int, PassRecord] = {}) -> Withheld:
+    def judged(
+        self, correction: Sequence[bytes], *, adjusts: bool, records: Mapping[int, PassRecord] = {}
+    ) -> Assessment:
         """By each living site, as in the seal."""
         model, training = self._model, self._setup.training
         states = {"average": self._average}
         states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
-        return pool(
-            records.get(site.index, PassRecord()).counted(
-                Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
-            )
+        said = []
+        for site, data in self._rows.items():
+            if site.index not in self._deaths:
+                sums = Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
+                said.append(testimony(site.index, records.get(site.index, PassRecord()).counted(sums)))
+        return added(said)
+
+    def untrained_records(self) -> list[Record]:
+        """They stand in for those of sites that only align."""
+        return [
+            Record(site.index, b"", row_count(data), 0, classes=classes_of(data) if self._trial.has_absences else b"")
             for site, data in self._rows.items()
-            if site.index not in self._deaths
-        )
-
-    def sites(self) -> list[int]:
-        return [site.index for site in self._rows]
-
-    def standings(self) -> list[Standing]:
-        """A site that dies is taken to have missed the last passes."""
-        return [self._standing(site.index, data) for site, data in self._rows.items()]
+        ]
 
     def _gradients(self, site: SiteInfo) -> TaskGradients:
         return self._setup.gradients(self._model, self._rows[site], site)
-
-    def _standing(self, site: int, data: Data) -> Standing:
-        counts, is_alive = (
-            label_counts(data) if self._deaths or self._trial.whole.away else None,
-            site not in self._deaths,
-        )
-        classes = b"" if counts is None else encode_shares((counts / counts.sum()).double().numpy())
-        return Standing(row_count(data), is_alive, is_alive, classes)
 
     def _alive(self, cells: Sequence[int], progress: float) -> list[Member]:
         dead = {site for site, death in self._deaths.items() if death < progress}

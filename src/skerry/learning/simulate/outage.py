@@ -2,19 +2,19 @@
 
 from collections.abc import Mapping
 
+from skerry.formats.manifest import Record
 from skerry.learning.simulate.trial import Setup
 from skerry.merge.holding import Stakes
-from skerry.merge.seal.verdict import Standing
 from skerry.merge.visits.course import MOST_SHARE
 
 
 class Outage:
-    def __init__(self, setup: Setup, standings: Mapping[int, Standing]) -> None:
+    def __init__(self, setup: Setup, records: Mapping[int, Record]) -> None:
         assert setup.align
         self._settings, sites = setup.trial.whole, setup.trial.sites
         self._sites = set(range(sites - round(self._settings.away * sites), sites))
-        weights = {site: each.weight for site, each in standings.items()}
-        self.stakes = Stakes(setup.align, weights, {site: each.classes for site, each in standings.items()})
+        weights = {site: each.weight for site, each in records.items()}
+        self.stakes = Stakes(setup.align, weights, {site: each.classes for site, each in records.items()})
         self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
 
     def away(self, progress: float) -> set[int]:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from itertools import islice
 from pathlib import Path
 
+import msgspec
 import torch
 from msgspec.structs import replace
 from torch import Tensor
@@ -17,6 +18,7 @@ from torch.utils._pytree import tree_map
 
 from skerry.data.batches import for_model, shuffled
 from skerry.errors import BadInput
+from skerry.formats.manifest import Record
 from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.committing import commit
 from skerry.learning.simulate.fleet import Fleet, Shard
@@ -53,11 +55,11 @@ def run_stages(setup: Setup, inspect: Inspect | None = None) -> Figures:
         load_tensors(model := copy.deepcopy(setup.initial), state)
         return {prefix + name: each for name, each in score(setup.task, model, heldout).items() if type(each) is float}
 
-    averaged, own, figures = _trained_or_cached(setup)
+    averaged, own, figures, records = _trained_or_cached(setup)
     if setup.align and trial.align.on:
         refused = (int(name.removeprefix(REFUSED)) for name in figures if name.startswith(REFUSED))
         options = replace(trial.align, refused=(*trial.align.refused, *refused))
-        setup = dataclasses.replace(setup, trial=replace(trial, align=options))
+        setup = dataclasses.replace(setup, trial=replace(trial, align=options), records={x.site: x for x in records})
         final, aligning = align(setup, averaged, scores)
         figures = scores(final) | scores(averaged, "plain_") | aligning | figures
     else:
@@ -66,27 +68,31 @@ def run_stages(setup: Setup, inspect: Inspect | None = None) -> Figures:
     return figures | (scores(own, "site_") if own else {}) | {"s": round(time.monotonic() - began_s)}
 
 
-def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures]:
-    """The average, the first site's own model, and gossip's figures."""
+def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures, list[Record]]:
+    """The average, the first site's own model, gossip's figures, and what the sites have recorded."""
     trial = setup.trial
     path = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{setup.training_digest}.pt")
-    refusals = path.with_suffix(".json")
+    refusals, recorded = path.with_suffix(".json"), path.with_suffix(".records")
     if trial.align.start or (trial.cache and path.exists()):
-        return torch.load(trial.align.start or path), {}, json.loads(refusals.read_text()) if refusals.exists() else {}
+        refused = json.loads(refusals.read_text()) if refusals.exists() else {}
+        records = msgspec.json.decode(recorded.read_bytes(), type=list[Record]) if recorded.exists() else []
+        return torch.load(trial.align.start or path), {}, refused, records
     if not trial.train:
-        return _untrained(setup), {}, {}
+        return _untrained(setup), {}, {}, []
     with Fleet(setup) as fleet:
         train(fleet)
         averaged = commit(fleet, setup.commit_bits) if setup.commit_bits else average(fleet)
         own, figures = fleet.each_shard(_first_state)[0], _gossip_figures(fleet)
         refused = dict.fromkeys(filter(None, fleet.each_site(_refusal)), 1.0)
+        records = fleet.each_site(Site.record)
     if trial.cache:
         path.parent.mkdir(parents=True, exist_ok=True)
         if refused:
             refusals.write_text(json.dumps(refused))
+        recorded.write_bytes(msgspec.json.encode(records))
         torch.save(averaged, unfinished := path.with_suffix(f".{os.getpid()}"))
         unfinished.rename(path)
-    return averaged, own, figures | refused
+    return averaged, own, figures | refused, records
 
 
 def _untrained(setup: Setup) -> Weights:

@@ -1,29 +1,40 @@
 """One simulated site: its rows, its training, its gossip and its faults."""
 
 import copy
+import math
 import random
 from collections.abc import Iterable
-from itertools import islice
 from typing import Any
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 
-from skerry.data.batches import for_model, label_counts, row_count, shuffled
+from skerry.data.batches import Data, for_model, label_counts, row_count, shuffled
+from skerry.formats.class_shares import encode_shares
+from skerry.formats.manifest import Record
+from skerry.formats.traces import OwnScores
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.gradient_mean import GradientMean
+from skerry.learning.own_points import own_batches, own_points
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
+from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
+from skerry.tasks.scoring import evaluating
+from skerry.tensors.scales import Floats
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
-MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
+
+
+def classes_of(data: Data) -> bytes:
+    return b"" if (counts := label_counts(data)) is None else encode_shares((counts / counts.sum()).double().numpy())
 
 
 class Site:
@@ -38,12 +49,12 @@ class Site:
         self.objective = setup.task.objective(setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
-        sample = islice(shuffled(self.data, min(MEASURED_ROWS, row_count(self.data)), [0]), self.takes_part)
-        self._readings = Readings(sample, has_real_targets=setup.task.targets.real is not None)
+        self._readings = setup.readings(self.data) if self.takes_part else Readings()
         steps, self._update_batches = setup.real.effort(self.rows) if setup.real else (trial.steps, 1)
         self._steps, self._step = round(steps * trial.slowest ** self.random.random()), 0
         shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
         self._goes_down, self._is_cut_off, self._gets_wiped = (self.random.random() < share for share in shares)
+        self._class_means = ClassMeans(setup.training.least_rows, setup.recorded_classes)
         self._start(0.0)
 
     def train_until(self, progress: float) -> None:
@@ -63,6 +74,19 @@ class Site:
         done = first + (self._step - first) * (self.index + 1) / self.setup.trained
         self.setup.tell("training", done / max(1, self._steps))
 
+    @property
+    def weight(self) -> int:
+        """In the average."""
+        return self.rows if self.takes_part and self.mixer.may_contribute else 0
+
+    def record(self) -> Record:
+        """What the seal needs of a site that is missing is left out, unless one will be."""
+        record = Record(self.info.index, b"", self.weight, self._step)
+        if not (self.weight and self.setup.trial.has_absences):
+            return record
+        means = self._class_means.encoded(self._scales_of, self.rows)
+        return replace(record, classes=classes_of(self.data), own_scores=self._own_scores(), class_means=means)
+
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""
         try:
@@ -71,6 +95,21 @@ class Site:
             return None
         self.sent_bytes += len(said)
         return None if self.random.random() < self.setup.trial.faults.lost else said
+
+    def _scales_of(self, place: int) -> Floats | None:
+        """The panel of a simulated fleet has no batches' columns, so the first site's stand in."""
+        columns = self.setup.first_readings.columns.get(place)
+        return columns.measures.usual.scales() if columns else None
+
+    def _own_scores(self) -> OwnScores:
+        setup, task = self.setup, self.setup.task
+        gradients = None if setup.trial.own_loop else setup.gradients(self.model, setup.data(self.info), self.info)
+        withheld = gradients.judging_rows if gradients and not gradients.is_stream else None
+        heldout = task.site_heldout(self.info) if task.has_site_heldout else None
+        with evaluating(self.model):
+            sets = (own_batches(each, setup.training) for each in (withheld, heldout))
+            points = [own_points(self.objective, self.model, each, setup.training) for each in sets]
+        return OwnScores(*(min(100, math.ceil(each)) for each in points))
 
     def _update(self, progress: float) -> None:
         if self._update_batches == 1 or isinstance(self.recipe, OwnLoop):
@@ -85,6 +124,7 @@ class Site:
 
     def _next_batch(self) -> Any:
         readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
+        self._class_means.see(batch)
         return for_model(batch, self.model)
 
     def _start(self, progress: float) -> None:

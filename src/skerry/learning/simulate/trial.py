@@ -1,8 +1,10 @@
 """The settings of one simulated run, and what all of its sites derive from them."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+import sys
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import islice
 from typing import Annotated, Literal
 
 import msgspec
@@ -11,14 +13,16 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.data.batches import Data, row_count
+from skerry.data.batches import Data, row_count, shuffled
 from skerry.data.sampling import sample_of
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
+from skerry.formats.class_means import affordable_classes
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.formats.manifest import Record
 from skerry.formats.plan import AlignSchedule, SitePlan, TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.visits import VisitPlan
@@ -34,6 +38,7 @@ from skerry.planning.request import PlanRequest, Split
 from skerry.planning.visits import LARGER_SIDES
 from skerry.tasks.loading import SiteInfo, Task, fleets_site, load_task
 from skerry.tasks.model import fleets_model, initial_model, layout_of
+from skerry.tasks.scaling.readings import Readings
 from skerry.validation.split import Withholding
 
 Count = Annotated[int, Meta(ge=1)]
@@ -57,6 +62,7 @@ NOT_TRAINING = (
     "whole",
 )
 ROUND_TRIP_S, LINK_BYTES_S = 0.1, 62_500.0  # of the reference fleet
+MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
 
 
 class Faults(Struct, frozen=True, forbid_unknown_fields=True):
@@ -124,6 +130,11 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     device: str = "cpu"
     cache: str = ""  # a folder that keeps averages for later trials; empty it when the code changes
 
+    @property
+    def has_absences(self) -> bool:
+        """From the passes."""
+        return bool(self.align.dead or self.whole.away)
+
 
 @dataclass(frozen=True)
 class Setup:
@@ -137,6 +148,7 @@ class Setup:
     costs: Costs
     real: RealRun | None = None
     tell: Progress = lambda *_: None
+    records: Mapping[int, Record] = field(default_factory=dict)  # of the sites that have trained
 
     def __post_init__(self) -> None:
         self.task.aim_at(self.metric)
@@ -167,6 +179,25 @@ class Setup:
     @cached_property
     def trained_cells(self) -> Cells:
         return self.cells if self.trained == self.trial.sites else deal([""] * self.trained, self.trial.cell_size)
+
+    @property
+    def regions(self) -> list[str]:
+        return [site.region for site in self.real.plan.sites] if self.real else [""] * self.trial.sites
+
+    @property
+    def recorded_classes(self) -> int:
+        """Whose means a site records. They matter only if some site is to die."""
+        budgets = [site.budget_bytes for site in self.real.plan.sites] if self.real else []
+        budget_bytes = min(budgets, default=int(self.trial.budget * layout_of(self.initial).model_bytes))
+        return affordable_classes(budget_bytes or sys.maxsize, self.cells) if self.trial.align.dead else 0
+
+    @cached_property
+    def first_readings(self) -> Readings:
+        return self.readings(self.data(self.info(0)))
+
+    def readings(self, data: Data) -> Readings:
+        sample = islice(shuffled(data, min(MEASURED_ROWS, row_count(data)), [0]), 1)
+        return Readings(sample, has_real_targets=self.task.targets.real is not None)
 
     def info(self, site: int) -> SiteInfo:
         if self.real:
@@ -201,7 +232,8 @@ class Setup:
     def training_digest(self) -> str:
         fields = {name: value for name, value in msgspec.to_builtins(self.trial).items() if name not in NOT_TRAINING}
         rounds = self.trial.gossip if self.trial.method == "server" else self.gossip
-        return blake3(msgspec.json.encode([fields, rounds, self.commit_bits])).hexdigest(8)
+        recorded = self.trial.has_absences, self.recorded_classes
+        return blake3(msgspec.json.encode([fields, rounds, self.commit_bits, recorded])).hexdigest(8)
 
 
 def following(real: RealRun) -> Trial:

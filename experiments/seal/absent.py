@@ -1,0 +1,62 @@
+"""The seal's verdict with and without a dead site's class means, beside the true gain: journal/bug-98-seal-gives-up.md.
+
+python -m experiments.seal.absent "zoo=mix,skewed odd=none,readings,labels sites=4,6 seed=1,2 steps=64 budget=8 death=0"
+
+The last site dies when the share `death` of aligning is done. `shaped` is the gain of the last model that it shaped.
+"""
+
+import json
+import os
+import sys
+from unittest.mock import patch
+
+from skerry.learning.simulate import aligning, members, run
+from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.merge.seal import hearing
+from skerry.merge.seal.verdict import verdict
+from skerry.tasks.model import tensors_of
+
+
+def compare(settings):
+    found, settings = dict(settings), dict(settings, task="experiments.seal.odd_site", **{"align.dead": 0.25})
+    os.environ.update(ZOO=settings.pop("zoo"), ODD=settings.pop("odd"))
+    death, models, hear, apply = float(settings.pop("death")), {}, aligning._Run.hear, members.Members.apply
+
+    def deaths(trial, _):
+        return {trial.sites - 1: death}
+
+    def step(self, totals, progress):
+        apply(self, totals, progress)
+        if progress <= death:
+            models["shaped"] = {name: each.clone() for name, each in tensors_of(self.shared.model).items()}
+
+    def listen(self, correction, **others):
+        models.setdefault("gain", self.own.corrected(correction))
+        return hear(self, correction, **others)
+
+    def decide(sums, metric, sites, retired):
+        found.setdefault("shipped", verdict(sums, metric, [each._replace(class_means=b"") for each in sites]).ships)
+        found.setdefault("ships", (decided := verdict(sums, metric, sites, retired)).ships)
+        return decided
+
+    def align(setup, averaged, scores):
+        result = aligning.align(setup, averaged, scores)
+        found["average"] = round(before := scores(averaged)["accuracy"], 1)
+        found.update({name: round(scores(each)["accuracy"] - before, 1) for name, each in models.items()})
+        return result
+
+    with (
+        patch.object(aligning, "deaths_of", deaths),
+        patch.object(members, "deaths_of", deaths),
+        patch.object(members.Members, "apply", step),
+        patch.object(aligning._Run, "hear", listen),
+        patch.object(hearing, "verdict", decide),
+        patch.object(run, "align", align),
+    ):
+        run.run(trial_of(settings))
+    print(json.dumps(found), flush=True)
+
+
+if __name__ == "__main__":
+    for each in grid(sys.argv[1]):
+        compare(each)
