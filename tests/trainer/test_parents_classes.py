@@ -10,9 +10,10 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.reporting import scorecard
 from skerry.formats.scorecard import Unjudged
 from skerry.formats.setbacks import setbacks
+from skerry.learning.align.parents_classes import with_made_rows
 from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
-from skerry.trainer.aligning.parents_classes import with_made_rows
+from skerry.trainer.aligning.judging import maker_of
 from skerry.trainer.initial import build_model, site_task
 from tests.merge.test_verdict import ROWS, fleet, recalls
 from tests.merge.verdicts import judged
@@ -57,7 +58,7 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
 
     gradients = SimpleNamespace(judging=[(scale * features, labels)])
     states = {"parent": state_of(parent), "average": state_of(parent), "final": state_of(trained(parent, classes))}
-    next(steps := with_made_rows(judging(), bundle, parent, gradients, states))
+    next(steps := with_made_rows(judging(), maker_of(bundle, parent), parent, gradients, states))
     with pytest.raises(StopIteration) as end:
         next(steps)
     _, made, tried, *_ = end.value.value.made.sums
@@ -115,7 +116,7 @@ def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     manifest = SimpleNamespace(scorecard=unjudged and SimpleNamespace(unjudged=unjudged, classes=()))
     monkeypatch.setattr(Bundle, "readable_parent", lambda _: "parent")
-    monkeypatch.setattr("skerry.trainer.aligning.parents_classes.read_manifest", lambda _: manifest)
+    monkeypatch.setattr("skerry.learning.align.parents_classes.read_manifest", lambda _: manifest)
     torch.manual_seed(0)
     parent, (features, labels) = build_model(bundle, site_task(bundle)).eval(), rows(2)
     parent.weight.data[:] = torch.block_diag(torch.ones(4), torch.ones(4), torch.tensor([0, 0, 0, 0, 99.0]))
@@ -129,7 +130,8 @@ def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
     states = {"parent": state_of(parent), "average": state_of(parent)}
     if trouble:
         parent.weight.data[2] = 0
-    next(steps := with_made_rows(judging(), bundle, parent, gradients, states | {"final": state_of(parent)}))
+    states |= {"final": state_of(parent)}
+    next(steps := with_made_rows(judging(), maker_of(bundle, parent), parent, gradients, states))
     with pytest.raises(StopIteration) as end:
         next(steps)
     return end.value.value

@@ -24,7 +24,14 @@ def shown(sites, **options):
     return SimpleNamespace(status=dict(seal_rows(scores, None)), fetch=dict(seal_rows(scores, None, fleet.card)))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes that are 256 apart share a line")
 def test_the_seal_gives_each_of_300_classes_its_own_rows():
+    labels = torch.arange(300).repeat(3)
+    sealed = fleet_of([judged(labels, {"final": outputs_for(labels, 300)})]).sealed
+    assert {each.rows for each in sealed.classes} == {3}
+
+
+def test_a_line_that_classes_share_names_them_and_has_their_rows():
     labels = torch.arange(300).repeat(3)
     sealed = fleet_of([judged(labels, {"final": (outputs := outputs_for(labels, 300))})]).sealed
     named = {each: [*map(int, each.name.split("+"))] for each in sealed.classes}

@@ -4,6 +4,7 @@ import copy
 import random
 from collections.abc import Container, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 
 import torch
 from msgspec.structs import replace
@@ -13,8 +14,10 @@ from skerry.data.batches import Data, row_count
 from skerry.formats.align import Turn
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Assessment
+from skerry.formats.withheld import Withheld
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
+from skerry.learning.align.parents_classes import Maker, add_made_rows, noted_calls
 from skerry.learning.align.shared import Handover, SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
@@ -146,7 +149,7 @@ class Members:
         said = []
         for site, data in self._rows.items():
             if site.index not in self._deaths:
-                sums = Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
+                sums = self._sums(Judging(site, row_count(data), training, model, states, adjusts))
                 said.append(testimony(site.index, records.get(site.index, PassRecord()).counted(sums)))
         return added(said)
 
@@ -156,6 +159,16 @@ class Members:
             Record(site.index, b"", row_count(data), 0, classes=classes_of(data) if self._trial.has_absences else b"")
             for site, data in self._rows.items()
         ]
+
+    def _sums(self, judging: Judging) -> Withheld:
+        gradients, layout, parent = self._gradients(judging.site), layout_of(self._model), self._setup.initial
+        if not self._trial.init_from or layout.inheritance.unlike:
+            return judging.by_task(gradients)
+        maker = Maker(judging.site.index, layout, lambda: copy.deepcopy(parent), lambda: Path(self._trial.init_from))
+        states = {"final": self._average, **judging.states, "parent": state_of(parent)}
+        with noted_calls(self._model) as calls:
+            sums = judging.by_task(gradients)
+        return add_made_rows(sums, calls, maker, self._model, gradients, states)
 
     def _gradients(self, site: SiteInfo) -> TaskGradients:
         return self._setup.gradients(self._model, self._rows[site], site)

@@ -13,15 +13,16 @@ from torch import nn
 from skerry.fleet.bundle import Bundle
 from skerry.formats.withheld import LACKS, Withheld
 from skerry.learning.align.judging import Judging
+from skerry.learning.align.parents_classes import Maker, with_made_rows
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.tensors.state import State
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
-from skerry.trainer.aligning.parents_classes import with_made_rows
 from skerry.trainer.evidence import keep_evidence
 from skerry.trainer.initial import site_task
+from skerry.trainer.private_model import private_model
 from skerry.trainer.scoring import parents_state, scores_parent, site_info
 
 Gradients = TaskGradients | LoopGradients
@@ -46,13 +47,20 @@ def judge(
     judging = Judging(site, rows, training, model, states, adjusts, bundle.index, not scores_parent(bundle))
     steps = _scores(bundle, judging, gradients)
     if "parent" in states:
-        steps = with_made_rows(steps, bundle, model, gradients, {"final": average, **states})
+        steps = with_made_rows(steps, maker_of(bundle, model), model, gradients, {"final": average, **states})
     sums = yield from steps
     for lack, cause in judging.lacks.items():
         with suppress(OSError):
             print(f"skerry: judging the correction, this site {LACKS[lack]}: {cause!r}", file=sys.stderr)
     keep_evidence(bundle, judging.judged, states.get("final"))
     return sums
+
+
+def maker_of(bundle: Bundle, model: nn.Module) -> Maker:
+    def spare_model() -> nn.Module | None:
+        return private_model(bundle, site_task(bundle), model)
+
+    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent())
 
 
 def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator[Any, None, Withheld]:

@@ -1,8 +1,10 @@
 """Has a site try a candidate on made rows of the classes that have become scarce, for a task and a loop alike."""
 
 import math
-from collections.abc import Generator, Mapping
-from typing import Any
+from collections.abc import Callable, Generator, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -12,7 +14,7 @@ from torch import Tensor, nn
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, rows_in, with_leaves
-from skerry.fleet.bundle import Bundle
+from skerry.formats.layout import Layout
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Withheld
@@ -24,22 +26,33 @@ from skerry.tasks.scaling.units import are_stale
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest
 from skerry.tensors.state import State
-from skerry.trainer.initial import site_task
-from skerry.trainer.private_model import private_model
 from skerry.validation.sums import folded
+
+
+class Maker(NamedTuple):
+    """What a site makes such rows with."""
+
+    site: int
+    layout: Layout
+    spare_model: Callable[[], nn.Module | None]
+    parents_file: Callable[[], Path | None]
 
 
 def with_made_rows(
     judging: Generator[Any, None, Withheld],
-    bundle: Bundle,
+    maker: Maker,
     model: nn.Module,
     gradients: Gradients,
     states: Mapping[str, State],
 ) -> Generator[Any, None, Withheld]:
-    """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made.
+    """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made."""
+    with noted_calls(model) as calls:
+        sums = yield from judging
+    return add_made_rows(sums, calls, maker, model, gradients, states)
 
-    The sums are those of `made_tally`, with a fourth line put in for the classes that may be more than spare outputs.
-    """
+
+@contextmanager
+def noted_calls(model: nn.Module) -> Iterator[dict[int, Call]]:
     calls: dict[int, Call] = {}  # by their numbers of rows
 
     def note(_: nn.Module, args: Any, kwargs: Any) -> None:
@@ -51,7 +64,18 @@ def with_made_rows(
             calls[len(tensors[0])] = with_leaves((args, kwargs), copies)
 
     with model.register_forward_pre_hook(note, with_kwargs=True, prepend=True):
-        sums = yield from judging
+        yield calls
+
+
+def add_made_rows(
+    sums: Withheld,
+    calls: Mapping[int, Call],
+    maker: Maker,
+    model: nn.Module,
+    gradients: Gradients,
+    states: Mapping[str, State],
+) -> Withheld:
+    """Adds the sums of `made_tally`, with a fourth line put in for the classes that may be more than spare outputs."""
     with tolerated(), random_state_kept(), torch.enable_grad(), torch.compiler.set_stance("force_eager"):
         if not (sums.tally and (rows := sums.line_rows)):
             return sums
@@ -59,19 +83,19 @@ def with_made_rows(
         if are_flags and len(rows) < max(sums.widths):  # only some have a line
             return sums
         is_scarce = census.scarce.tolist() if (census := census_of(model)) else []
-        old = (bundle.plan.layout.inheritance.outputs or [math.inf])[0]
+        old = (maker.layout.inheritance.outputs or [math.inf])[0]
         few = (n for n, scarce in enumerate(is_scarce or [True] * len(rows)) if scarce and n < old)
         if not (lacking := [n for n in few if rows[n % len(rows)] < LEAST_CLASS_ROWS]):
             return replace(sums, made=Tally("classes", [[0]] * 5))
-        if _has_new_units(bundle, states):
+        if _has_new_units(maker.layout, states):
             return sums
-        if (copy := private_model(bundle, site_task(bundle), model)) is not None:
+        if (copy := maker.spare_model()) is not None:
             copy.to(next(model.parameters()).device)
             count = rows_in(batch := next(iter(gradients.judging)))
             size = min((each for each in calls if each >= count), default=0)
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
-            if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index):
-                taught = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}, sums.column_names)
+            if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, maker.site):
+                taught = _may_be_taught(maker.parents_file(), real, {n % len(rows) for n in lacking}, sums.column_names)
                 *lines, last = (made if are_flags else folded(made)).sums
                 return replace(
                     sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(last))], last])
@@ -79,18 +103,18 @@ def with_made_rows(
     return sums
 
 
-def _has_new_units(bundle: Bundle, states: Mapping[str, State]) -> bool:
+def _has_new_units(layout: Layout, states: Mapping[str, State]) -> bool:
     """The parent then misreads the rows that it would make its own from."""
-    scalings = (each for each in bundle.plan.layout.scalings if each.given and not each.outputs)
+    scalings = (each for each in layout.scalings if each.given and not each.outputs)
     return any(np.delete(are_stale(states["average"][x.name], np.array(x.given)), x.new).any() for x in scalings)
 
 
-def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int], names: list[str]) -> set[int]:
+def _may_be_taught(parent: Path | None, real: Inputs, classes: set[int], names: list[str]) -> set[int]:
     """No made row reaches a spare output, nor a class that only a code shows. The parent's scorecard tells them apart.
 
     Without one, that doubt is left for a model that takes integers, which cannot be moved.
     """
-    manifest = read_manifest(path) if (path := bundle.readable_parent()) else None
+    manifest = read_manifest(parent) if parent else None
     if manifest and (card := manifest.scorecard) and len(card.unjudged.classes) == card.unjudged.class_count:
         without_rows = {*card.unjudged.classes} - {each.name for each in card.classes}
         firsts = {name.partition("+")[0] for name in without_rows}  # a shared line may have gained classes since
