@@ -222,9 +222,3 @@ def test_the_loss_and_not_the_accuracy_stands_in_for_a_metric_that_fails_and_the
     assert report(sums).final < report(sums).average - 10
     assert judged(sums, cost).ships and not judged(sums, cost).is_clear
     assert "training.metric" in report(sums, cost).unchecked[0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes them for flags")
-def test_a_site_that_cannot_know_what_its_targets_are_does_not_train_them_as_flags():
-    idle = Rows(torch.randn(400, 3), torch.zeros(400, 3))
-    assert gradients_of(task_with(None), idle).objective.kind != "flags"

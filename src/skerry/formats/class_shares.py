@@ -17,6 +17,7 @@ PLACES, MOST_EXACT = 64, 256
 MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
 CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
+QUANTITIES = b"\0"  # in place of the shares, which never end so: the targets had more values than flags can
 _ALL = 15
 _MAIN = struct.Struct("<HB")
 
@@ -26,6 +27,7 @@ class FleetMix(Struct, frozen=True, omit_defaults=True):
 
     shares: tuple[float, ...] = ()  # of each class, or of each flag being up
     imbalance: float = 1.0  # see `real_imbalance`
+    are_quantities: bool = False  # as some site's targets have shown, in this run or in the parent's
 
     @staticmethod
     def of(counts: Floats, rows: float) -> "FleetMix":

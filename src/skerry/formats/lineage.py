@@ -49,3 +49,4 @@ class Inheritance(Struct, frozen=True, omit_defaults=True):
     unlike: str = ""  # why the initial weights may not compute what the parent did
     has_classes: bool = False  # the parent's scorecard shows that its outputs are classes or flags
     taught: Taught = Taught()
+    has_quantities: bool = False  # its targets have shown that they are not

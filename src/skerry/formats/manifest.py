@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
-from skerry.formats.class_shares import MOST_EXACT, FleetMix, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, FleetMix, decode_shares
 from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
@@ -206,6 +206,9 @@ def average_manifest(
 def _class_mix(plan: Plan, records: Sequence[Record]) -> FleetMix:
     if plan.training.loss == "quantities" or plan.layout.form is UNSET:
         return FleetMix()
+    lead = sum(each.weight * (1 if each.classes == QUANTITIES else -1) for each in records if each.classes)
+    if lead > 0 or (not lead and plan.layout.inheritance.has_quantities):
+        return FleetMix(are_quantities=True)
     lines = [each.weight * decode_shares(each.classes, MOST_EXACT) for each in records if each.classes]
     counts = np.array(lines).reshape(-1, MOST_EXACT)
     return FleetMix.of(counts[:, : int(counts.nonzero()[1].max(initial=-1)) + 1], total_weight(records))

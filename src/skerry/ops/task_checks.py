@@ -39,8 +39,7 @@ def check_data(bundle: Bundle) -> str:
     agreement.check_reads(bundle.name, bundle.settings.columns)
     place = f"the data of {bundle.name}"
     objective = check_fit(task, model, data, place)
-    is_guess = objective.kind == "flags" and not (objective.flags_vote or task.kind or task.loss)
-    if is_guess and not bundle.plan.gossip.rounds:
+    if objective.is_guess and not (task.kind or bundle.plan.gossip.rounds):
         raise BadInput(
             f"The targets in {place} never vary, and without gossip no other site can tell it what they are. "
             'Write loss = "flags" or loss = "quantities" under [training].'

@@ -53,6 +53,7 @@ class Objective:
     classes_first: bool = False  # their axis follows the rows', and is not the last
     doubt: str | None = None  # why the default loss cannot be used
     is_declared: bool = False  # the fleet file names a metric, and so says that outputs are meant as usual
+    is_unsure: bool = False  # of a guess: then the default loss asks only what flags and quantities both would
 
     @classmethod
     def of(cls, own_loss: Loss | None, model: nn.Module, data: Data, kind: Kind | None = None) -> "Objective":
@@ -81,6 +82,11 @@ class Objective:
         return cls(kind, own_loss, bool(chances), vote)
 
     @property
+    def is_guess(self) -> bool:
+        """Labels that never vary are taken for flags, and could be quantities."""
+        return self.kind == "flags" and not (self.flags_vote or self.own_loss)
+
+    @property
     def recipe_loss(self) -> Loss | None:
         """None leaves classes to the recipe, which adjusts cross-entropy for a site's own mix of them."""
         return None if self.kind == "classes" and self.own_loss is None else self.loss
@@ -102,7 +108,10 @@ class Objective:
         if self.kind != "flags":
             return functional.mse_loss(outputs, targets)
         logits = self.logits(outputs)
-        return functional.binary_cross_entropy_with_logits(adjust(logits, targets) if adjust else logits, targets)
+        is_short = (outputs.detach() > targets) != (targets == 1)  # above a 0, or below a 1
+        weights = is_short.to(outputs.dtype) if self.is_unsure else None
+        logits = adjust(logits, targets) if adjust else logits
+        return functional.binary_cross_entropy_with_logits(logits, targets, weights)
 
     def logits(self, outputs: Tensor) -> Tensor:
         """Of flags. A flag is raised where its logit is above 0."""

@@ -6,8 +6,8 @@ import numpy as np
 import torch
 
 from skerry.data.batches import IGNORED
-from skerry.formats.class_shares import MOST_CLASSES, PLACES, encode_shares
-from skerry.learning.retention.odds import labels_in
+from skerry.formats.class_shares import MOST_CLASSES, PLACES, QUANTITIES, encode_shares
+from skerry.learning.retention.odds import MOST_LEVELS, labels_in
 
 
 class ClassCounter:
@@ -15,11 +15,13 @@ class ClassCounter:
 
     def __init__(self) -> None:
         self._counts, self._labels = np.zeros(PLACES), 0
-        self._are_quantities = False
+        self._has_fractions = self._are_quantities = False  # flags that are smoothed or mixed have fractions too
 
     @property
     def shares(self) -> bytes:
-        return b"" if self._are_quantities else encode_shares(self._counts / max(1, self._labels))
+        if self._has_fractions:
+            return QUANTITIES * self._are_quantities
+        return encode_shares(self._counts / max(1, self._labels))
 
     def see(self, batch: Any, *, has_flags: bool = False) -> None:
         """Integers are classes, unless the task `has_flags`."""
@@ -31,7 +33,8 @@ class ClassCounter:
         if may_be_flags and ((labels <= 0) | (labels == 1)).all():
             found, count = np.nonzero(labels == 1)[1], len(labels)
         elif last.is_floating_point() and (labels != labels.round()).any():
-            self._are_quantities = True
+            self._has_fractions = True
+            self._are_quantities = len(np.unique(labels.astype(np.float64).round(3))) > MOST_LEVELS
             return
         else:
             found = labels[labels != IGNORED].clip(0, 1 << 24).astype(np.int64)

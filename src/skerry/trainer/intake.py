@@ -52,7 +52,8 @@ class Intake:
         self._check_targets()
         self._objective, self._sample = objective, None
         self._trainee.size.rows = None  # a task's rows have been counted
-        self._is_loop = False
+        self._is_loop, plan = False, self._bundle.plan
+        objective.is_unsure = objective.is_guess and not (plan.training.loss or plan.layout.inheritance.has_classes)
         self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
 
     def recount(self, rows: int) -> None:
@@ -113,7 +114,8 @@ class Intake:
             raise self._far.refusal(self._bundle.name)
 
     def _follow_fleet(self) -> None:
-        has_flags = self._trainee.mixer.scales.has_flags
+        has_flags = (scales := self._trainee.mixer.scales).has_flags
+        self._objective.is_unsure &= has_flags is None and not scales.has_peers_votes
         if has_flags in (None, self._has_flags) or self._bundle.plan.training.loss:
             return
         self._has_flags = has_flags

@@ -26,6 +26,7 @@ from skerry.data.sifting import (
     unusable,
     with_draw,
 )
+from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
@@ -247,8 +248,16 @@ class TaskGradients:
 
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective
+        if objective.is_guess and not self.task.kind:
+            objective.kind = "quantities" if self._fleet_mix.are_quantities else "flags"
+            objective.is_unsure &= not self._fleet_mix.shares
         with self.shift.applied(), in_spreads(self._model):
             return objective.loss(self._model, for_model(batch, self._model))
+
+    @cached_property
+    def _fleet_mix(self) -> FleetMix:
+        """It records what the other sites' targets were."""
+        return self.task.fleet_mix()
 
 
 def _batches_of(draws: list[Drawn]) -> Iterator[Any]:

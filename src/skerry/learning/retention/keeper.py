@@ -105,6 +105,7 @@ class Keeper:
     is_off: bool = False  # as it is for quantities
 
     def __post_init__(self) -> None:
+        self.is_off |= self.inherited.has_quantities
         self._matching: Matching | None = None
         self._twin: Twin | None = None
         self._errors_in_a_row = self._steps = 0

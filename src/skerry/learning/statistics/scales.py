@@ -92,6 +92,10 @@ class FleetScales:
         return self.has_raw_readings
 
     @property
+    def has_peers_votes(self) -> bool:
+        return self._is_decided and self._panel.profiles != [self.own]
+
+    @property
     def digest(self) -> bytes:
         """Of the scales in use. It is empty if they change nothing."""
         tables = [scaler.values.cpu().numpy() for scaler in self._scalers]

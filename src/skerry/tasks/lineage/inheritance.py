@@ -54,7 +54,8 @@ class Heir:
             unlike = unlike or "the model has grown inside, and the parent's file records nothing to check that by"
         has_numbers = bool(rows and self._real and not self._real[-1].is_floating_point() and self._real[-1].ndim == 1)
         blended = rows if has_numbers or parent.has_classes else ()
-        return Inheritance(placed.added, outputs, blended, unlike, parent.has_classes and not unlike, parent.taught)
+        has_classes, has_quantities = parent.has_classes and not unlike, parent.has_quantities and not unlike
+        return Inheritance(placed.added, outputs, blended, unlike, has_classes, parent.taught, has_quantities)
 
     @cached_property
     def _read(self) -> tuple[object, Names | None]:

@@ -37,6 +37,7 @@ class Parent:
         self.name, self.scales = (manifest.run, manifest.scales) if manifest else (path.name, Scales())
         self.form, self.taught = (manifest.form, manifest.taught) if manifest else (Form(), Taught())
         self.has_classes = bool(manifest and manifest.scorecard and manifest.scorecard.classes)
+        self.has_quantities = bool(manifest and manifest.class_mix.are_quantities) and not self.has_classes
         self.growth: dict[str, tuple[int, ...]] = {}  # of each larger tensor, along each axis
         self._fresh, self._loaded, self._news = fresh, dict[str, np.typing.NDArray[np.generic]](), list[str]()
         for spec in layout.own_tensors:
