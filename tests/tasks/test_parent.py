@@ -10,6 +10,7 @@ from torch import nn
 
 from skerry.data.batches import Rows
 from skerry.errors import BadInput
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
 from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
@@ -48,7 +49,9 @@ def trained(tmp_path_factory):
     scales = fold(layout_of(model), state_of(model))[1]
     restore(model)
     save_file(model.state_dict(), path)
-    manifest = SimpleNamespace(run="may", scales=scales, form=Form(), taught=Taught(), scorecard=None)
+    manifest = SimpleNamespace(
+        run="may", scales=scales, form=Form(), taught=Taught(), scorecard=None, class_mix=FleetMix()
+    )
     return SimpleNamespace(model=model, path=path, scales=scales, manifest=manifest)
 
 
