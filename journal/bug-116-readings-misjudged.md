@@ -10,6 +10,11 @@
 
 Trimming as large a share of the rows as of the values landed first. An independent test of it had `plan` refuse a sound target that is quiet in four rows of five.
 
-**What stays.** Spikes in over 2% of a rounded sensor's rows still pass for usual. A sensor with under eight levels gains nothing from the first fix. The second only moves a threshold: without any, an idle turbine's noise would pass for a unit. So a column whose mean is near 0 is still seldom found in a smaller unit.
+**A second round.** Spikes in 3% of a rounded sensor's rows still excluded its site, though the same readings unrounded did not. Features now lose 5% of their rows at each end, as of their values. Targets keep 2%, for the reason above.
+
+A column whose mean is near 0 was never found in a smaller unit, since its mean says nothing. A target that is 100 times smaller while all of the site's features are usual now excludes it: such rows contradict the fleet's, whatever the cause.
+For a feature no fix is possible, since a quiet sensor gives the same bytes. It trains, and `status` names it (`test_a_site_whose_features_are_as_quiet_trains_and_is_named`).
+
+**What stays.** A sensor with under eight levels gains nothing from the trimming.
 
 **Cost.** The range takes a second sort of the sample.

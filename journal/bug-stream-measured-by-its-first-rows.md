@@ -6,8 +6,15 @@
 
 **Cause.** Scales and profiles come from the first tenth of training. Other rows are shuffled, but a stream shows only its beginning in that time.
 
-**Still open.** The same holds for an own loop's loader. Give the rows as tensors or an indexed Dataset, or let such a site in with `keep_outliers`.
-The strict xfail is `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows`.
+**Fix.** A task's stream that begins with the same rows twice can be read again, and is not shuffled anew. Its batches are read a pass at a time, up to 256 MB, and given in an order that follows from the seed.
+Each batch keeps its rows' order, and a stream that can be read only once is left alone, which avoids the first two failures below. The third went with the screen.
+
+**Tests.** `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows` and `tests/trainer/test_stream_order.py`.
+
+**Cost.** Up to 256 MB, and each start reads that much before its first step. A model cannot carry a state from one batch of such a stream to the next.
+
+**Still open.** A larger stream is shuffled only within each 256 MB. One that would take over a twentieth of the training time to read keeps its order, since waiting could cost all of its steps.
+So does a loop's loader: the loop may carry a state from batch to batch, and nothing shows whether it does.
 
 **Tried and undone.** In 0b151d5 and 329d9e0 a trainer without a checkpoint drew 1,024 rows from all along its stream, and showed them to the screen and the scales before its first step.
 All four sites then contributed in both runs, and the average scored R² 99.8, where it had scored 99.4. But an independent test of task data broke it three times:
@@ -28,4 +35,4 @@ The first test also found a stream refused that began with 1,500 rows of a stop,
 | In that order, standardised beforehand by the whole month | -13 | 45 |
 | Shuffled | 100 | 100 |
 
-The harm is the order: a model ends up fitting the last weather, whatever its scales. Skerry cannot shuffle a stream, for the first two reasons above, and refusing all streams would break those that are shuffled already. It stays a limit.
+The harm is the order: a model ends up fitting the last weather, whatever its scales.

@@ -57,6 +57,16 @@ The gauge's bounds are 4 and 6. The nearest that a sound site came was 2.6 and 3
   Such a loss has a floor. Now a correction upwards begins only while the site's loss is no less than its peers'. The four cases of ÷ 16 and ÷ 65,536 above then scored 73.8, 74.2, 72.9 and 73.3, and were all named.
 - **Scaling small gradients up at any loss.** When the passes drove the loss of four sound loops to 0, a few rows made each gradient, and one site's was multiplied by 27,000, or in another run by 250 million.
   Deleting the rule (05b2fede) lost the case of ÷ 65,536 above. So it stays, but only while the site's loss is known, and over a hundredth both of the first and of 1. That is still a guess.
+- **Sound sites do lose by that guess.** In `gated.py`, one site's rows take a branch of their own, so its gradient of the other branch is 150 times smaller, and was scaled up. Four simulated sites, in R²:
+
+  | | As it was | Never scaled up | No gauge |
+  | --- | --- | --- | --- |
+  | A task, two seeds | 94.4, 94.7 | 94.8, 94.8 | 94.8, 94.9 |
+  | Loops with AdamW, one seed | 93.6 | 94.4 | 94.7 |
+
+  Deleting the rule would give back 7 to 10 points to the faults above. So a small gradient is now left alone beside a large one, which no single faulty factor gives. That site is still scaled down, and named.
+  A branch that a site hardly reaches, with no large gradient beside it, is still scaled up (`test_a_branch_that_a_sites_rows_hardly_reach_is_not_scaled_up`).
+  A difference quotient of the loss would be a fact. It was not built: a loop's loss cannot be called, and a scaled target's gradient is by design not its loss's slope.
 - **200 times after a parent too** scaled a sound new site down 150 times, in loops on four real nodes: R² 92.6 on its rows, against 93.4 at 0d75ece, and it was named. A parent that knows the other sites well makes any ratio possible.
   The bound there is now 100,000, which still catches watts for kilowatts in a squared error. The site then scored 94.1. A smaller slip of units after a parent goes uncorrected.
 - **Measuring at every step** added a third to a step of `tiny`. It is now every fourth.

@@ -90,6 +90,15 @@ def test_a_small_gradient_stays_corrected_once_the_model_has_learned_that_sites_
     assert gossip(sites) == [0] and sites[0].step()[0] > 0.9
 
 
+BRANCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a layer whose gradient is faulty")
+
+
+@pytest.mark.parametrize("other", [150, pytest.param(1, marks=BRANCH)])
+def test_a_branch_that_a_sites_rows_hardly_reach_is_not_scaled_up(other):
+    gossip(sites := [Site((1 / 150, other), loss=2), Site(), Site(), Site()])
+    assert sites[0].step()[0] == pytest.approx(1 / 150)
+
+
 def test_an_idle_site_under_an_absolute_error_is_no_suspect():
     """All 32 rows of its batch pull the same way, however small their error, while its peers' rows cancel."""
     assert not gossip([Site((32**0.5, 32**0.5), loss=0.1), Site(), Site(), Site()])

@@ -467,12 +467,7 @@ def test_a_fleet_that_is_told_to_finish_before_any_site_has_a_profile_contribute
     assert [site.mixer.may_contribute for site in sites] == [True] * 3 + [False]
 
 
-A_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many spikes pass for a real state")
-
-
-@pytest.mark.parametrize(
-    ("decimals", "share"), [(1, 0.005), (2, 0.01), *(pytest.param(each, 0.03, marks=A_STATE) for each in (1, 2))]
-)
+@pytest.mark.parametrize(("decimals", "share"), [(1, 0.005), (2, 0.01), (1, 0.03), (2, 0.03)])
 def test_spikes_among_rounded_readings_exclude_no_site(decimals, share):
     def source(share=0.0):
         x, y = readings(5, 0.5)
@@ -491,10 +486,18 @@ def test_a_smaller_unit_is_found_in_other_weather_too(mean):
     assert [bool(site.mixer.scales.refusal) for site in sites] == [False] * 3 + [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a quiet sensor")
 def test_a_smaller_unit_is_found_in_a_column_whose_mean_is_near_zero():
     def swing(mean, scale=1):
         return lambda: (readings()[0], scale * readings(mean, 800)[0][:, :1])
 
     play(sites := fleet(*[swing(80)] * 3, swing(-80, 0.001)), range(10))
     assert sites[-1].mixer.scales.refusal
+
+
+def test_a_site_whose_features_are_as_quiet_trains_and_is_named():
+    def swing(scale=1):
+        return lambda: tuple(scale * each for each in readings(-80 if scale < 1 else 80, 800))
+
+    play(sites := fleet(*[swing()] * 3, swing(0.001)), range(10))
+    assert all(site.mixer.may_contribute for site in sites)
+    assert ["Check its unit" in str(site.mixer.scales.notes()) for site in sites] == [False] * 3 + [True]

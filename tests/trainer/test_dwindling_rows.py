@@ -1,5 +1,6 @@
 """A trainer that loses most of its rows fails, so that the next one opens them anew and counts them."""
 
+import itertools
 from contextlib import suppress
 
 import pytest
@@ -143,11 +144,14 @@ def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypa
     assert site.last().label.weight == 12_000
 
 
-def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_slow", [True, False])
+def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch, is_slow):
+    """A quick one is read once, to be shuffled."""
+    monkeypatch.setattr("skerry.trainer.stream_order.monotonic", itertools.count(0, 1e9 * is_slow).__next__)
     stream = LONG.replace("2000", "20000").format(bad=20_000, target="X[index % 1000, :2]")
     site, rows = lone(tmp_path, monkeypatch, "Long", "False", stream), []
     monkeypatch.setattr(Guarded, "on_row", lambda: rows.append(None))
     for site.stop_at in 5, 10:
         rows.clear()
         assert jobs.run_job("train", site.bundle) is None
-    assert site.last().label.weight == 20_000 and 0 < len(rows) < 20_000
+    assert site.last().label.weight == 20_000 and 0 < len(rows) - 20_000 * (not is_slow) < 20_000

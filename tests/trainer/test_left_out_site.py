@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import AsyncExitStack
 
-import pytest
 import torch
 
 from skerry.formats.whole import WholeSettings
@@ -40,15 +39,10 @@ def after_passes(tmp_path, flipped, **plan):
     return asyncio.run(visits())
 
 
-@pytest.fixture(scope="module")
-def sound_slopes(tmp_path_factory):
-    return after_passes(tmp_path_factory.mktemp("sound"), None)[0]
-
-
-def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path, sound_slopes):
+def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path):
     """With it, the best model has half of the true slope."""
     slopes, found = after_passes(tmp_path, 2)
-    assert (slopes > 0.9 * sound_slopes.clamp(max=0.5)).all() and slopes.mean() > 0.8 * 0.5
+    assert slopes.min() > 0.9 * 0.5
     assert "was left out of" in found[2] and "sign" in found.pop(2) and not any(found)
 
 

@@ -328,7 +328,6 @@ def test_such_readings_are_taken_if_the_model_subtracts_their_offset_or_does_not
     assert not checked(build_model=lambda: small().double(), site_data=lambda _: fine_rows([0, 0, 1e9]))[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="a small site's trial is judged on rows that it has memorised")
 def test_a_useless_latitude_in_a_few_noisy_rows_gets_no_task_refused(monkeypatch):
     monkeypatch.setattr(proof.is_better_unscaled, "__defaults__", (float("inf"), None))  # no clock cuts a trial short
     x = torch.randn(400, 4, generator=torch.Generator().manual_seed(0), dtype=torch.float64)

@@ -61,7 +61,6 @@ def site_data(site):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream is measured in the first tenth of training")
 def test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows(tmp_path, monkeypatch):
     (tmp_path / "task.py").write_text(WARMING)
     site, join, runs = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400), jobs.join, []

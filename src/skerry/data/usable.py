@@ -34,13 +34,13 @@ def usable_rows(data: Data, *, reads_all: bool = False, was_whole: Callable[[], 
     if _guard(data) is None:
         return row_count(data)
     next(shuffled(data, min(TRIED_ROWS, row_count(data)), [0]))
-    reads_all = reads_all or (isinstance(data, GuardedStream) and _begins_anew(data) and not was_whole())
+    reads_all = reads_all or (isinstance(data, GuardedStream) and begins_anew(data) and not was_whole())
     batches = islice(counted(data, TRIED_ROWS), row_count(data) // TRIED_ROWS + 1)
     found = sum(rows for rows, _ in batches) if reads_all or skipped_rows(data).count else 0
     return found if skipped_rows(data).count else row_count(data)
 
 
-def _begins_anew(stream: Data) -> bool:
+def begins_anew(stream: Data) -> bool:
     first, again = (list(leaves(next(in_order(stream, 2)))) for _ in range(2))
     pairs = [(a, b) for a, b in zip(first, again, strict=False) if isinstance(a, Tensor) and isinstance(b, Tensor)]
     return bool(pairs) and all(a.equal(b) for a, b in pairs)

@@ -15,7 +15,8 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
 from skerry.data.devices import FAILED_ASSERTION
-from skerry.data.usable import RowsGone, RowWatch, usable_rows
+from skerry.data.skipping import GuardedStream
+from skerry.data.usable import RowsGone, RowWatch, begins_anew, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -35,6 +36,7 @@ from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
+from skerry.trainer.stream_order import mixed
 from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
@@ -76,6 +78,7 @@ def train(bundle: Bundle, device: str) -> None:
         next(in_order(data, 1))
         with task.blamed(f"reading the data of {bundle.name}"), random_state_kept():
             rows = _usable_rows(bundle, data)
+            has_one_order = isinstance(data, GuardedStream) and begins_anew(data)
     objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         far = FarTargets(task.targets, sample := sampled(data))
@@ -107,6 +110,8 @@ def train(bundle: Bundle, device: str) -> None:
         run.intake.take_task(objective, far, unscaled=unscaled)
         watch = RowWatch(data, rows)
         loader = partial(task_batches, data, watch, plan.training.batch_size, seed, run.show_life)
+        if has_one_order:
+            loader = partial(mixed, loader, row_count(data) // plan.training.batch_size, seed, plan.cutoff_s)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))

@@ -91,6 +91,7 @@ def _is_better_unscaled(
         if -1 in columns and len(tensors_by_place(raw[0])) > 1:
             fitting[-1] = columns[-1].measures.of_targets(are_real=task.targets.real is not None)
         scales = {at: torch.from_numpy(each.scales()).view(2, *columns[at].shape) for at, each in fitting.items()}
+        coarse = copy.deepcopy(scales)
         too_fine = [readings.name(at, column) for at in scales for column in _refine(scales[at], raw, at)]
         if not all(is_identity(each.numpy()) for each in scales.values()):
             trials = _Trials(task, model, objective, raw, [_by_hand(batch, scales) for batch in raw], aims)
@@ -102,6 +103,9 @@ def _is_better_unscaled(
         way, wanted, best = "scaled", 0.0, 0.0
         with tolerated(), random_state_kept(), torch.enable_grad():
             way, wanted, best = trials.best_way(most_s)
+            if too_fine and not way and trials.does_as_well([_scrambled(each, scales, coarse) for each in raw], best):
+                by_hand, too_fine = [_by_hand(batch, coarse) for batch in raw], []
+                way, wanted, best = _Trials(task, model, objective, raw, by_hand, aims).best_way(most_s)
         if way:
             return way == "raw"
         if too_fine:
@@ -159,6 +163,7 @@ class _Trials:
                 if way == "by hand" or not scaler.scaling.given:
                     scaler.values.copy_(torch.tensor([[0.0], [1.0]]))
         measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS])
+        self._last_trial = 0.0, 0  # by hand: its merit and its steps
         self._first_loss = self._loss("by hand", self.models["by hand"])
 
     def best_way(self, most_s: float) -> tuple[str, float, float]:
@@ -178,6 +183,7 @@ class _Trials:
             return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
             (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
+            self._last_trial = by_hand, taken
             if by_hand < USELESS and self._has_units:  # which spoil the loss for standardised rows
                 by_hand = self._merit("by hand", taken, loss=Objective("quantities").loss)[0]
             for way in ("scaled", "scaled by all", "raw") if rest else ("scaled", "raw"):
@@ -189,6 +195,12 @@ class _Trials:
         way = max(merits, key=merits.__getitem__)
         will_do = merits[way] >= (by_hand - TOO_BAD) * (1 if taken == steps else CUT_SHORT)
         return way if will_do else "", by_hand, merits[way]
+
+    def does_as_well(self, scrambled: list[Any], best: float) -> bool:
+        """Whether noise in some columns' place closes half of the gap. In few rows, any column helps to memorise."""
+        by_hand, steps = self._last_trial
+        self.models["scrambled"], self._batches["scrambled"] = self.models["by hand"], scrambled
+        return self._merit("scrambled", steps)[0] >= min(by_hand - TOO_BAD, (by_hand + best) / 2)
 
     def _is_equivalent_afresh(self) -> bool:
         """A parent's scales are kept, and differ from those by hand as last month's rows do from these."""
@@ -278,3 +290,12 @@ def _by_hand(batch: Any, scales: dict[int, Tensor]) -> Any:
         is_code = torch.from_numpy(are_codes(raw[place].float().numpy())) & (standard.abs() > FAR_CODE)
         scaled[place] = torch.where(is_code, raw[place], standard)
     return with_tensors(batch, scaled)
+
+
+def _scrambled(batch: Any, scales: dict[int, Tensor], coarse: dict[int, Tensor]) -> Any:
+    """By hand, but each column that has a finer scale than in `coarse` holds noise, which a row keeps."""
+    scaled = tensors_by_place(batch := _by_hand(batch, scales))
+    are_coarse = {at: (scales[at] == coarse[at]).all(0) for at in scales}
+    return with_tensors(
+        batch, {at: scaled[at].where(are_coarse[at], 2**0.5 * (1e4 * scaled[at]).sin()) for at in scales}
+    )

@@ -5,7 +5,8 @@ a larger loss excuses a gradient that is as many times larger. A loss that was j
 initial weights excuses nothing: it is in other units. A smaller loss excuses any small gradient: it may be at its
 floor, as with label smoothing, and the model is not neglecting those rows. Except in a classifier, a modest factor in
 all layers is excused too: an absolute error or a likelihood pulls hardest where rows are alike or precise.
-No gradient is too small if its loss is unknown or has vanished, since a few rows may then make all of it.
+No gradient is too small if its loss is unknown or has vanished, since a few rows may then make all of it. Nor is
+one beside another that is too large: the site's rows take another way through the model.
 
 All sizes are natural logarithms, and NaN where they are unknown.
 """
@@ -128,7 +129,8 @@ class Gauge:
         slack = np.where(self.errors, 0.5, 1)  # so that a fault near the bound is not let go every other step
         has_loss = self.reading[LOSS] - np.fmax(mean[FIRST_LOSS], 0) > VANISHED
         is_small = (gaps < less - slack * (BELOW + spread)) & ((self.errors < 0) | (loss >= 0)) & has_loss
-        errors = np.where(is_small | (gaps > more + slack * (ABOVE + spread)), gaps - expected, 0)
+        is_large = gaps > more + slack * (ABOVE + spread)
+        errors = np.where(is_large if is_large.any() else is_small, gaps - expected, 0)
         self.errors = np.where(np.isnan(gaps), self.errors, errors)
 
     def _describe(self) -> str:

@@ -29,6 +29,8 @@ FAR_SPREADS = 12.0
 AS_WIDE = 6.0  # times the others' spread with their far values, as for a state that is 36 times as frequent
 SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
 OTHER_WEATHER = 4.0  # the factor by which that moves a column's mean, counted in its spreads
+NEAR_ZERO = 0.25  # of its spread: such a mean says nothing of a column's unit
+TARGETS = "-1"  # the last part of a batch
 MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
 REFUSED_READINGS = "its readings are"  # how each reason to distrust a site's rows begins
 STANDARD = np.array([[0.0], [1.0]])
@@ -140,6 +142,8 @@ class Panel:
                 column = int(excess.argmax())
                 return part, column, f"is {distance[column]:,.0f} of the fleet's spreads away from it"
             is_alike = _is_alike(mean, spread, usual.mean, usual.spread)
+            if part == TARGETS and self._has_usual_features(profile):  # so it is no machine at rest
+                is_alike |= _are_near_zero(mean, spread, usual.mean, usual.spread)
             if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * profile.with_far(part)[2])).any():
                 column = int(has_shrunk.argmax())
                 return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
@@ -156,10 +160,22 @@ class Panel:
         for part in profile.parts:
             (mean, spread), real = profile.table(part), profile.with_far(part)[2]
             means, spreads, *_ = _tables(voters, part, len(mean)).transpose(1, 0, 2)
-            counts = (_is_alike(mean, spread, means, spreads) & (spreads > SMALLER_UNIT * real)).sum(0)
+            is_alike = _is_alike(mean, spread, means, spreads) | _are_near_zero(mean, spread, means, spreads)
+            counts = (is_alike & (spreads > SMALLER_UNIT * real)).sum(0)
             if counts.any():
                 return part, int(counts.argmax()), int(counts.max())
         return None
+
+    def _has_usual_features(self, profile: Profile) -> bool:
+        tables = {
+            part: profile.table(part) for part in profile.parts if part != TARGETS and not part.endswith(":outputs")
+        }
+        for part, (mean, spread) in tables.items():
+            if (usual := self._usual_of(part, len(mean))) is None:
+                return False
+            if (OTHER_WEATHER * spread < usual.narrowest).any() or (np.abs(mean - usual.mean) > usual.widest).any():
+                return False
+        return bool(tables)
 
     def _usual_of(self, part: str, size: int) -> _Usual | None:
         if (part, size) not in self._usual and (
@@ -178,6 +194,10 @@ def _is_alike(mean: Floats, spread: Floats, other_mean: Floats, other_spread: Fl
     """Whether each mean is about as many of its spreads as the other, which a change of unit leaves as it is."""
     own, others = mean * other_spread * np.sign(other_mean), np.abs(other_mean) * spread
     return (own < OTHER_WEATHER * others) & (others < OTHER_WEATHER * own)
+
+
+def _are_near_zero(mean: Floats, spread: Floats, other_mean: Floats, other_spread: Floats) -> Flags:
+    return (np.abs(mean) < NEAR_ZERO * spread) & (np.abs(other_mean) < NEAR_ZERO * other_spread)
 
 
 def far_reason(column: str, how: str) -> str:

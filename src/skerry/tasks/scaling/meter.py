@@ -27,7 +27,7 @@ Flags = NDArray[np.bool_]
 FAR_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
 ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # with either sign, these are far from one width on
 TRIMMED = 0.05  # of the distinct values, at each end
-SPIKES = 0.02  # likewise, of a rounded sensor's rows. More may be a real state, such as a feathered pitch
+TARGETS_SPIKES = 0.02  # of a rounded target's rows, in place of that. More may be a state that the model must reach
 FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
 MANY_VALUES = 64  # of fewer, no more than that are trimmed
 USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
@@ -45,12 +45,12 @@ class Range:
     width: Floats
 
     @staticmethod
-    def of(sample: Values, share: float = TRIMMED) -> "Range":
+    def of(sample: Values, share: float = TRIMMED, spikes: float = TARGETS_SPIKES) -> "Range":
         """Whatever `share` is trimmed at each end, a normal distribution gets the same width."""
         ordered = np.sort(np.where(np.isfinite(sample), sample, np.nan), 0).astype(np.float64)
         is_new = np.diff(ordered, axis=0, prepend=-np.inf) > 0
         distinct, (low, high) = is_new.sum(0), _trimmed(ordered, is_new, share)
-        by_rows = _trimmed(ordered, _counted(ordered, is_new), SPIKES)
+        by_rows = _trimmed(ordered, _counted(ordered, is_new), spikes)
         low, high = np.maximum(low, by_rows[0]), np.minimum(high, by_rows[1])
         low, high = np.where(low < high, [low, high], by_rows)
         least = (distinct < FEW_VALUES) * np.maximum(1, np.abs(low) * (low == high))
@@ -118,7 +118,8 @@ class Measures:
 
 
 class Meter:
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, *, of_features: bool = False) -> None:
+        self.of_features = of_features
         self.size, self.all, self.sample = size, Moments.none(size), Sample(size)
         self._ends = np.full((2, size), np.nan, np.float32)  # the least and the greatest
 
@@ -147,7 +148,7 @@ class Meter:
 
     @cached_property
     def _range(self) -> Range:
-        return Range.of(self.sample.rows)
+        return Range.of(self.sample.rows, spikes=TRIMMED if self.of_features else TARGETS_SPIKES)
 
     def _forget_measures(self) -> None:
         for name in ("_range", "measures"):

@@ -14,16 +14,16 @@ from skerry.tasks.scaling.meter import MOST_COLUMNS, Meter
 class Columns(Meter):
     """Of one tensor of the batches: the last axes that have had the same size in all of them."""
 
-    def __init__(self, shape: torch.Size) -> None:
+    def __init__(self, shape: torch.Size, *, of_features: bool = False) -> None:
         """`shape` is that of a row."""
         self.shape = next(shape[axis:] for axis in range(len(shape) + 1) if shape[axis:].numel() <= MOST_COLUMNS)
-        super().__init__(self.shape.numel())
+        super().__init__(self.shape.numel(), of_features=of_features)
         self.had_far = np.zeros(self.size, bool)  # since this program started, also once it had stopped measuring
 
     def fitted(self, shape: torch.Size) -> "Columns":
         tails = (self.shape[axis:] for axis in range(len(self.shape) + 1))
         shared = next(tail for tail in tails if shape[len(shape) - len(tail) :] == tail)
-        return self if shared == self.shape else Columns(shared)
+        return self if shared == self.shape else Columns(shared, of_features=self.of_features)
 
 
 class Readings:
@@ -41,7 +41,8 @@ class Readings:
     def _measure(self, batch: Any) -> None:
         for place, values in floats_by_place(batch).items():
             shape = values.shape[1:]
-            columns = self.columns[place] = (self.columns.get(place) or Columns(shape)).fitted(shape)
+            columns = self.columns.get(place) or Columns(shape, of_features=place != -1)
+            columns = self.columns[place] = columns.fitted(shape)
             columns.add(values.reshape(-1, columns.size))
 
     def see(self, batch: Any) -> bool:
@@ -60,7 +61,9 @@ class Readings:
         return {place: [list(each.shape), each.state_dict()] for place, each in self.columns.items()}
 
     def load_state_dict(self, state: dict[int, Any]) -> None:
-        self.columns = {place: Columns(torch.Size(shape)) for place, (shape, _) in state.items()}
+        self.columns = {
+            place: Columns(torch.Size(shape), of_features=place != -1) for place, (shape, _) in state.items()
+        }
         for place, columns in self.columns.items():
             columns.load_state_dict(state[place][1])
 

@@ -36,7 +36,8 @@ class Scaler:
     _lost: Tensor
 
     def __init__(self, scaling: Scaling, readings: Readings) -> None:
-        self.scaling, self.meter, self._readings = scaling, Meter(scaling.size), readings
+        self.scaling, self._readings = scaling, readings
+        self.meter = Meter(scaling.size, of_features=not scaling.outputs)
         self.stuck = np.zeros(scaling.size, bool)  # constant, and far from what the parent knew
         self.measuring = self.follows_own = False
         self._trains_in_eval = self._has_trained = self._had_trained = False  # in this batch, and in the last
@@ -66,7 +67,7 @@ class Scaler:
             self._autocast = torch.get_autocast_dtype(device)
 
     def forget(self) -> None:
-        self.meter = Meter(self.scaling.size)
+        self.meter = Meter(self.scaling.size, of_features=self.meter.of_features)
 
     @property
     def is_too_coarse(self) -> bool:

@@ -1,0 +1,40 @@
+"""A stream's batches are shuffled, each comes once in a pass, and a restart finds its place."""
+
+import itertools
+
+import pytest
+import torch
+
+from skerry.trainer import stream_order
+
+
+def numbered(start):
+    return map(torch.tensor, itertools.count(start))
+
+
+def taken(start, source=numbered):
+    return list(map(int, itertools.islice(stream_order.mixed(source, 50, [0], 0, start), 100 - start)))
+
+
+@pytest.mark.parametrize("room", [25, 1000])
+def test_each_batch_comes_once_and_a_restart_goes_on_alike(monkeypatch, room):
+    monkeypatch.setattr(stream_order, "MOST_BYTES", room * (8 + stream_order.UPKEEP_BYTES))
+    whole, held = taken(0), min(room, 50)
+    assert sorted(whole) == list(range(100)) and sorted(whole[:held]) == list(range(held)) != whole[:held]
+    assert all(taken(start) == whole[start:] for start in (1, 49, 50, 77))
+
+
+def test_a_slow_stream_is_not_waited_for(monkeypatch):
+    monkeypatch.setattr(stream_order, "monotonic", (clock := itertools.count()).__next__)
+    assert taken(0) == list(range(100)) and next(clock) < 5
+
+
+def test_a_stream_that_fails_gives_what_came_before():
+    def failing(start):
+        yield from itertools.islice(numbered(start), 7)
+        raise OSError
+
+    batches = stream_order.mixed(failing, 50, [0], 0, 0)
+    assert list(itertools.islice(batches, 7)) == list(range(7))
+    with pytest.raises(OSError):
+        next(batches)
