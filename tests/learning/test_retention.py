@@ -3,6 +3,7 @@
 import copy
 import pickle
 from functools import cache
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,7 +11,9 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Inheritance, Taught
+from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
@@ -311,6 +314,13 @@ def test_a_class_is_scarce_once_it_is_far_rarer_than_the_parent_was_taught(taugh
     assert census.scarce.tolist() == scarce
 
 
+def test_without_gossip_the_passes_hold_down_no_class_that_another_site_has():
+    model = train(child_of(parent_of("classes")), "classes", (0, 0.05, 0.05, 0), 10)
+    task = SimpleNamespace(fleet_mix=lambda: FleetMix((0.85, 0, 0.05, 0.05, 0.05)))
+    ClassShift(lambda: task, model, None).adjust(False)
+    assert keeper.census_of(model).scarce.tolist() == [False, True, False, False, False]
+
+
 def test_a_few_rows_of_a_fault_that_the_parent_tells_apart_do_not_end_its_keeping():
     model = train(child_of(parent_of("classes")), "classes", (0.005, 0.05, 0.05, 0), 100)
     assert keeper.census_of(model).scarce[:4].tolist() == [False, True, False, False]
@@ -345,15 +355,20 @@ def test_keeping_goes_on_after_trouble_that_passes(trouble):
     assert len(errors) == 1 and kept.state_dict()["steps"] > 10
 
 
-def spiky_month(sensors):
-    model = child_of(convert(parent := copy.deepcopy(parent_of("classes")), layout_of(parent)))
-    recipe = Recipe(model, None, pretrained=True)
+def spiky_month(sensors, size=1e5, share=0.02, kind="classes"):
+    model = child_of(convert(parent := copy.deepcopy(parent_of(kind)), layout_of(parent)))
+    recipe = Recipe(model, None, loss=lambda model, batch: KINDS[kind][1](model(batch[0]), batch[1]), pretrained=True)
     for step in range(STEPS):
-        features, labels = draw(32, THIS_MONTH)
-        features[:, :sensors] += 1e5 * (torch.rand(32, 1) < 0.02)
+        features, labels = draw(32, THIS_MONTH, kind)
+        features[:, :sensors] += size * (torch.rand(32, 1) < share)
         readings_of(model).is_far = bool(features.max() > 100)
         recipe.step((features, labels), step / STEPS)
     return model.eval()
+
+
+@pytest.mark.parametrize(("kind", "size"), [("classes", 9), ("flags", 45)])
+def test_spikes_that_lie_beyond_an_absent_fault_do_not_drag_it_down(kind, size):
+    assert recalls(spiky_month(4, size, 0.03, kind), kind)[1] > recalls(parent_of(kind), kind)[1] - 5
 
 
 def test_spikes_whose_gradients_are_clipped_do_not_weaken_the_keeping():

@@ -21,6 +21,7 @@ class Census:
     def __init__(self, rows: int, sites: int, taught: Taught = UNRECORDED) -> None:
         self._sites, self._taught = sites, np.array([taught.shares, taught.rows])
         self._sums = np.zeros(0)
+        self.recorded: tuple[float, ...] = ()  # the fleet's shares, once the average's manifest has them
         self._totals = np.array([0.0, rows])  # the rows that were counted, and those that a site has
 
     def count(self, labels: NDArray[np.float64], rows: int) -> None:
@@ -31,14 +32,28 @@ class Census:
 
     @property
     def has_rows(self) -> NDArray[np.bool_]:
-        return np.asarray(self._sums > 0)
+        return np.asarray(self._shares > 0)
+
+    @property
+    def taught_and_present(self) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        """Each class's share in the parent's record, and whether it has more than a few rows now."""
+        return self._old[0], self._shares * self._totals[1] * self._sites >= FEW_ROWS
+
+    @property
+    def _old(self) -> NDArray[np.float64]:
+        return np.pad(self._taught, [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
+
+    @property
+    def _shares(self) -> NDArray[np.float64]:
+        """Without gossip, only the record shows a class that other sites have."""
+        recorded = np.pad(self.recorded, (0, len(self._sums)))[: len(self._sums)]
+        return np.where(self._sums > 0, self._sums / max(self._totals[0], 1), recorded)
 
     @property
     def scarce(self) -> NDArray[np.bool_]:
         """A small class of which the parent has no record is taken to have been larger."""
-        counted, site_rows = self._totals
-        shares, rows = self._sums / max(counted, 1), site_rows * self._sites
-        old_shares, old_rows = np.pad(self._taught, [(0, 0), (0, len(shares))])[:, : len(shares)]
+        shares, rows = self._shares, self._totals[1] * self._sites
+        old_shares, old_rows = self._old
         is_rarer = (old_shares > FALL * shares) & (shares < COMMON_SHARE)
         has_fewer = ((old_rows > FALL * shares * rows) | (old_rows == 0)) & (shares * len(shares) < SMALL_SHARE)
         return np.asarray(is_rarer | has_fewer | (shares < max(TINY_SHARE, FEW_ROWS / rows)))

@@ -12,14 +12,15 @@ from torch.nn import functional
 from skerry.formats.lineage import Inheritance
 from skerry.learning.retention.census import Census
 from skerry.learning.retention.made_rows import ARRIVED, Stock
+from skerry.learning.retention.mistakes import FAR, LEAST_RECALL, Mistakes
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 
 PULL = 4.0  # times the parent's chance for a class in a real row, which is how hard cross-entropy pushes it down
 SLACK = 0.5  # in log odds: the shortfall at which that pull is whole. It never pulls down
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
-SURE = 3.0  # in log odds: a real row that the parent mistakes so surely is one to learn from
-LEAST_RECALL = 0.25  # of the parent, in a class that it has learned
+FLOOR = 0.5  # of the parent's log odds in a made row, below which it resists a push
+RESISTANCE = 32.0  # times the usual weight, at a push of 1 or more
 ROUNDING = 1e-3  # of a smoothed label, once it has been mixed
 MOST_ROWS = 32  # of a batch
 
@@ -36,6 +37,7 @@ class Matching:
         self._stock, self._has_classes = Stock(twin, reading, seed), inherited.has_classes
         self._is_old = np.arange(reading.classes) < (inherited.outputs or [reading.classes])[0]
         self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
+        self._mistakes = Mistakes(census, reading.classes, reading.device)
         self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over that recall
 
     def losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
@@ -43,7 +45,8 @@ class Matching:
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
         census.count(_summed(marks), truths.shape[0] * truths.shape[1])
-        if not (is_kept := census.scarce & self._stock.may_be_known & self._is_old).any():
+        may_be_known = self._stock.may_be_known & self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
+        if not (is_kept := census.scarce & may_be_known).any():
             return None
         real, truths = rows[torch.arange(min(MOST_ROWS, rows.count))], truths[:MOST_ROWS]
         twin.follow_scales()
@@ -68,22 +71,27 @@ class Matching:
         made = self._stock.draw(is_kept)
         joint = made.rows + real if made and made.rows.shape == real.shape else real
         logits = reading.logits(twin.child(joint, real.count))
-        odds, is_fit = reading.odds(logits), (truths == 0) & (known < SURE) & kept
+        odds, is_other = reading.odds(logits), (truths == 0) & kept
         if not reading.has_flags:
-            is_fit &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
+            is_other &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
+        self._mistakes.see(known, truths == 1, is_other)
+        is_fit = is_other & (known < self._mistakes.held_below)
         may_rise = torch.from_numpy(self._census.has_rows).to(known.device)
         shortfalls = (known - odds[-real.count :]).nan_to_num(0, 0, 0).relu()
         pulls = functional.smooth_l1_loss(shortfalls, torch.zeros_like(known), reduction="none", beta=SLACK)
         loss = (pulls * PULL * known.sigmoid().where(is_fit, 0)).sum(-1).mean()
         loss = loss + _miss(odds[-real.count :], known, weight * is_fit, may_rise)
         misses = (odds[-real.count :].detach().sigmoid() - truths).nan_to_num().abs()
-        errors = torch.stack([misses[is_fit].sum(), misses.sum()])
+        errors = torch.stack([misses[is_fit | (is_other & (known > FAR))].sum(), misses.sum()])
         if made:
             if joint is real:
                 count = made.rows.count
                 odds = reading.odds(reading.logits(twin.child(made.rows + Inputs(made.rows.call, count), count)))
             aims = made.odds + LIFT * (made.odds > ARRIVED)
             loss = loss + _miss(odds[: made.rows.count], aims, weight * kept, may_rise)
+            floors, is_found = (FLOOR * made.odds).clamp(max=FAR), kept & (made.odds > 0)
+            resistance = RESISTANCE * self._mistakes.push.clamp(max=1) * weight * is_found
+            loss = loss + _miss(odds[: made.rows.count], floors, resistance, kept)
         return Losses(loss, lambda: reading.loss(logits[-real.count :], truths), errors)
 
     def _is_of_an_old_class(self, truths: Tensor, known: Tensor) -> Tensor:
