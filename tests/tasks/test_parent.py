@@ -16,7 +16,7 @@ from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
 from skerry.tasks.lineage import parent
 from skerry.tasks.loading import Task
-from skerry.tasks.model import initial_model, layout_of, parent_of, restore, state_of
+from skerry.tasks.model import _described, initial_model, layout_of, parent_of, restore, state_of
 from skerry.tasks.scaling.units import in_parents_units
 from skerry.tensors.scales import fold
 from skerry.trainer.proof import is_better_unscaled, sampled
@@ -72,6 +72,24 @@ def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatc
 def test_a_file_without_scales_stays_in_its_units_where_no_rows_can_be_read(trained):
     model, (x, _) = initial_model(task_of(has_rows=False), 0, trained.path), flat_rows(9, 0)
     assert not is_scaled(model) and not layout_of(model).scalings and model(x).equal(trained.model(x))
+
+
+def test_and_a_site_then_refuses_to_ruin_it(trained):
+    model, task, data = initial_model(task_of(has_rows=False), 0, trained.path), task_of(), Rows(*flat_rows(2000, 0))
+    with pytest.raises(BadInput, match="the parent's layers got no scales"):
+        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+def test_a_layer_that_was_frozen_for_a_month_still_reads_as_it_did(trained, monkeypatch, has_manifest):
+    monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest if has_manifest else None)
+    (frozen := task_of())._module.build_model = lambda: nn.Sequential(net()[0].requires_grad_(False), *net()[1:])
+    layout = _described(frozen, initial_model(frozen, 0, trained.path), trained.path)[0]
+    june = vars(trained.manifest) | {"form": layout.form, "scales": {x.name: x.given for x in layout.scalings}}
+    monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(**june))
+    model, data = initial_model(task_of(has_rows=not has_manifest), 0, trained.path), Rows(*flat_rows(2000, 0))
+    measure_scales(model.train(), task_of().objective(model, data).loss, sampled(data)[:32])
+    assert is_scaled(model) and worst_r2(model(data.features), trained.model(data.features).detach()) > 0.99
 
 
 def test_what_starts_anew_is_named_and_another_models_file_is_refused(trained):

@@ -26,6 +26,8 @@ class Fingerprint(Struct, frozen=True, omit_defaults=True):
 class Form(Struct, frozen=True, omit_defaults=True):
     names: Names | None = None
     fingerprint: Fingerprint | None = None
+    scaled: tuple[str, ...] | None = None  # the run's scalings. A manifest lists only those that changed something
+    idle_scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # a parent's, of layers that had none, as when frozen
 
 
 class Taught(Struct, frozen=True, omit_defaults=True):
@@ -50,3 +52,4 @@ class Inheritance(Struct, frozen=True, omit_defaults=True):
     has_classes: bool = False  # the parent's scorecard shows that its outputs are classes or flags
     taught: Taught = Taught()
     has_quantities: bool = False  # its targets have shown that they are not
+    lacks_scales: bool = False  # so layers that it gives weights to must train in raw units

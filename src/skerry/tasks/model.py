@@ -29,7 +29,7 @@ from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_s
 from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.lineage.fingerprint import Inputs, fingerprint_of, made_up_state
 from skerry.tasks.lineage.inheritance import Heir, check_columns
-from skerry.tasks.lineage.parent import Parent, new_columns
+from skerry.tasks.lineage.parent import Parent, layer_of, new_columns
 from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
@@ -77,12 +77,18 @@ def initial_model(
     given = parent.scales_for(layout) if parent else {}
     if parent and parent.scales and layout.inheritance.added and not heir.is_by_names:
         check_columns(parent, layout, _measured(task, model, layout, sources))
-    if given and parent and not parent.scales:  # it was saved again, or trained elsewhere
-        loaded, measured = {each.weights[0][0] for each in layout.scalings}, _measured(task, model, layout, sources)
-        given = {name: measured[name] for name in given.keys() & measured.keys()}
+    if given and parent and not parent.scales:
+        loaded = {each.weights[0][0] for each in layout.scalings}
+    unknown = {name for name in given if parent and not parent.records(name)}  # as if it was trained elsewhere
+    measured = _measured(task, model, layout, sources) if unknown else {}
+    given = {name: measured.get(name, ()) if name in unknown else each for name, each in given.items()}
     scalings = (replace(each, given=given.get(each.name, ())) for each in layout.scalings)
     scalings = (replace(each, new=new_columns(layout, each)) for each in scalings)
-    layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
+    layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
+    if parent:
+        trained = {each.name.rpartition(".")[0] for each in layout.tensors if each.trainable}
+        lacks = not all(given.values()) or not trained.isdisjoint(map(layer_of, parent.idle_scales(layout)))
+        layout = replace(layout, inherited=replace(layout.inheritance, lacks_scales=lacks))
     state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
     if parent and parent.growth and (probe := layout.probe):  # it was traced before the weights had their places
@@ -150,11 +156,9 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
         log.warning("%s", parent.changes)
     if unlike := layout.inheritance.unlike:
         log.warning(UNLIKE, unlike)
-    return (
-        replace(layout, form=_form(task, layout, state)),
-        state_digest(layout, state),
-        parent.name if parent else None,
-    )
+    idle, scaled = parent.idle_scales(layout) if parent else {}, tuple(each.name for each in layout.scalings)
+    form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
+    return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 
 
 def _form(task: Task, layout: Layout, initial: State) -> Form:

@@ -24,7 +24,7 @@ from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.errors import BadInput
 from skerry.formats.plan import Plan
 from skerry.learning.recipe import Recipe
-from skerry.tasks.conversion import measure_scales, scalers_of
+from skerry.tasks.conversion import converted_for, measure_scales, scalers_of
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective, split
 from skerry.tasks.own_losses import aims_at_targets, has_units
@@ -44,6 +44,12 @@ FINE, CONSTANT = 2.0**-16, 2.0**-44  # spreads against their means: scales suit 
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
+UNSCALED_PARENT = (
+    "init_from: the readings are in raw units, and the parent's layers got no scales, since {}. In a short trial, "
+    "training made it worse than a new model. Mend that and provision the run again, or give build_optimizer a rate "
+    "that suits raw units."
+)
+UNREAD = "its file has none, and neither heldout() nor the first site's rows could be read where the run was planned"
 
 
 def sampled(data: Data) -> list[Any]:
@@ -97,6 +103,14 @@ def _is_better_unscaled(
             trials = _Trials(task, model, objective, raw, [_by_hand(batch, scales) for batch in raw], aims)
     if trials is None:
         return False
+    if not in_loop and (layout := converted_for(model)) and layout.inheritance.lacks_scales:
+        wanted = best = 0.0
+        with tolerated(), random_state_kept(), torch.enable_grad():
+            wanted, best = trials.beside_a_new_model(most_s)
+        if best < wanted:
+            raise BadInput(
+                UNSCALED_PARENT.format(f"the model cannot be traced ({x})" if (x := layout.untraced) else UNREAD)
+            )
     if any(scaler.is_too_coarse for scaler in scalers_of(in_loop or trials.models["scaled"])):
         problem = "and autocast keeps too few of their digits for the final model to read them"
     else:
@@ -201,6 +215,17 @@ class _Trials:
         by_hand, steps = self._last_trial
         self.models["scrambled"], self._batches["scrambled"] = self.models["by hand"], scrambled
         return self._merit("scrambled", steps)[0] >= min(by_hand - TOO_BAD, (by_hand + best) / 2)
+
+    def beside_a_new_model(self, most_s: float) -> tuple[float, float]:
+        """The merit that the parent should reach on raw rows, and the one that it does.
+
+        Its weights take raw rows, so it is no measure for itself on standardised ones.
+        """
+        torch.manual_seed(0)
+        trials, fresh = copy.copy(self), self._task.build_model().cpu().train()
+        trials.models, trials._first_loss = self.models | {"by hand": fresh}, self._loss("by hand", fresh)
+        wanted, taken = trials._merit("by hand", TRIAL_STEPS[0], most_s)
+        return (wanted - TOO_BAD) * (1 if taken == TRIAL_STEPS[0] else CUT_SHORT), trials._merit("scaled", taken)[0]
 
     def _is_equivalent_afresh(self) -> bool:
         """A parent's scales are kept, and differ from those by hand as last month's rows do from these."""

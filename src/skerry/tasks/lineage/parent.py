@@ -36,6 +36,7 @@ class Parent:
         manifest = read_manifest(path)
         self.name, self.scales = (manifest.run, manifest.scales) if manifest else (path.name, Scales())
         self.form, self.taught = (manifest.form, manifest.taught) if manifest else (Form(), Taught())
+        self.scales = self.form.idle_scales | self.scales
         self.has_classes = bool(manifest and manifest.scorecard and manifest.scorecard.classes)
         self.has_quantities = bool(manifest and manifest.class_mix.are_quantities) and not self.has_classes
         self.growth: dict[str, tuple[int, ...]] = {}  # of each larger tensor, along each axis
@@ -71,6 +72,16 @@ class Parent:
     def input_scales(self, weight: str) -> tuple[tuple[float, ...], ...]:
         return self.scales.get(f"{SCALES_PREFIX}{weight.rpartition('.')[0]}:inputs", ())
 
+    def records(self, scaling: str) -> bool:
+        """Whether its file says what that layer's scales were, if only that they changed nothing."""
+        return scaling in self.scales or bool(self.scales and (self.form.scaled is None or scaling in self.form.scaled))
+
+    def idle_scales(self, layout: Layout) -> Scales:
+        """Those that the layout has no place for, of layers whose weights it takes as they are."""
+        used = {each.name for each in layout.scalings}
+        whole = {name.rpartition(".")[0] for name in self._loaded} - {name.rpartition(".")[0] for name in self.growth}
+        return {name: each for name, each in self.scales.items() if name not in used and layer_of(name) in whole}
+
     def scales_for(self, layout: Layout) -> Scales:
         """Of the layers that it gives weights to. A column that it has no scales for is taken as it comes."""
         scales = Scales()
@@ -101,6 +112,10 @@ class Parent:
     def made_up_state(self, added: Mapping[str, Added]) -> State:
         """With the weights of its fingerprint in place of its own."""
         return _placed(made_up_state(self._loaded), made_up_state(self._fresh), added)
+
+
+def layer_of(scaling: str) -> str:
+    return scaling.removeprefix(SCALES_PREFIX).partition(":")[0]
 
 
 def new_columns(layout: Layout, scaling: Scaling) -> tuple[int, ...]:
