@@ -14,7 +14,7 @@ from tests.rehearsal.test_whole_passes import FLEET
 @pytest.mark.parametrize("trainer", ["task", "loop"])
 def test_the_final_model_knows_both(tmp_path, trainer):
     """Sites take too few steps to learn the new fault. An average that knew it might rightly ship as it is."""
-    (path := tmp_path / "task.py").write_text(TASK.replace("(0, 0.05, 0.05))", "(0, 0.1, 0.1), 280)"))
+    (path := tmp_path / "task.py").write_text(TASK)
     (tmp_path / "loop.py").write_text(LOOP)
     write_parent(task := runpy.run_path(str(path)), parent := tmp_path / "parent.safetensors")
     command = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(path)]) + " {index} loop"

@@ -62,7 +62,7 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     with pytest.raises(StopIteration) as end:
         next(steps)
     _, made, tried, *_ = end.value.value.made.sums
-    assert made[2] > tried[2] / 4 and tried[3] > 0 == made[3]
+    assert made[2] > tried[2] / 2 and tried[3] > 0 == made[3]
     assert judged(end.value.value).trouble == trouble
     card = scorecard(end.value.value, bundle.plan.training, ["north"])
     assert [each.name for each in card.made] == ["2"] and bool(setbacks(card)) == bool(trouble)
