@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from simulator.orders import give_order
-from simulator.plans import HOUR_S
+from simulator.plans import HOUR_S, Setting
 from simulator.stand_ins import StandInLearner
 from skerry.formats.chunks import chunks_series
 from skerry.formats.messages import Accept
@@ -56,6 +56,21 @@ def test_a_site_that_could_turn_the_verdict_is_awaited_by_name_until_the_deadlin
     if not returns:
         key = piece_key(chunks_series(bytes.fromhex(manifest.refused.id)), 1)
         assert manifest.cut_short == UNCOVERED and fleet.machines[0].piece_db.values[key]
+
+
+@pytest.mark.parametrize(("sites", "away"), [(4, [AWAY]), (12, [4, 5, 6, 7]), (12, [1, 5, 9])])
+def test_sites_whose_links_heal_shortly_before_the_deadline_are_heard(monkeypatch, sites, away):
+    """After hours, each side probes the other only hours apart."""
+    monkeypatch.setattr(Setting, "plan", lambda self, plan=Setting.plan: replace(plan(self), duration_s=14 * HOUR_S))
+    with sealing(sites, 4) as (fleet, trouble):
+        fleet.loss, fleet.aligning_s = lambda passes: 0.9, lambda site: 60
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == sites, within_s=fleet.plan.duration_s)
+        heal = trouble.isolate(away)
+        fleet.run_for(fleet.plan.duration_s - fleet.now_s - 120)
+        assert not fleet.events("sealed")
+        heal()
+        contributors(fleet)
+    assert fleet.finals[0].manifest.corrections
 
 
 def test_an_order_ends_the_wait():

@@ -26,7 +26,7 @@ from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.canvass import NoQuorum, Relayer
-from skerry.merge.seal.proposer import LEAST_TRAINERS_S, Proposer
+from skerry.merge.seal.proposer import ABSENT_GRACES, LEAST_TRAINERS_S, Proposer
 from skerry.merge.seal.value import scorecard_bytes
 from skerry.waiting import change, now, race, until
 
@@ -181,6 +181,7 @@ class Sealing:
             partial(self._is_hurried, self._is_ordered(), self.began_at),
             self._time_left_s,
         )
+        context.tasks.spawn(self._probe_at_last())
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))
         while True:
@@ -191,6 +192,14 @@ class Sealing:
             except NoQuorum:  # it may be this site's own fault, so others go first next time
                 gaps = gaps_before(len(order)) + context.random.random()
                 self._busy_until = max(self._busy_until, now())
+
+    async def _probe_at_last(self) -> None:
+        """After a long wait, probes are hours apart. They would miss a link that has healed before the deadline."""
+        context, voter = self._context, self._voter
+        while (wait_s := self._time_left_s() - ABSENT_GRACES * context.grace_s) > 0 and not voter.seal():
+            await until(voter.seal, voter.changed, timeout_s=max(wait_s, context.patience_s))
+        if not voter.seal():
+            context.peers.probe_again()
 
     def _time_left_s(self) -> float:
         """Until the deadline. An order that has ended training early asks for the result now."""
