@@ -177,7 +177,7 @@ class StandInLearner:
         self.is_trainer_lost = False  # of a broken one nothing is known
         self.gradient_s = freeze_s / 4
         self.heard: list[int] = []  # for each pass that it applied, the fewest sites in any slice
-        self._is_scoring = False
+        self._is_scoring, self.bars = False, asyncio.Queue[bool]()
         self.has_trainer, self.has_average = asyncio.Event(), asyncio.Event()
 
     @property
@@ -230,6 +230,9 @@ class StandInLearner:
 
     async def is_average_sound(self) -> bool:
         return True
+
+    async def new_bar(self, is_barred: bool) -> bool:
+        return await self.bars.get()
 
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld:
         assert self.has_average.is_set() and not self._is_scoring, "a trainer answers one question at a time"

@@ -32,6 +32,7 @@ def after_passes(tmp_path, flipped, **plan):
                 await until(lambda: not any(each.desk._is_reading_old for each in offices))
             model = await offices[0].corrected(course.states)
             await until(lambda: flipped is None or offices[flipped].trainer.status.suspicion)
+            await until(lambda: flipped is None or offices[flipped].trainer.status.is_barred)
             return model(torch.eye(4, 8)).diagonal(), [each.trainer.status.suspicion for each in offices]
 
     (task := tmp_path / "task" / "flipped.py").parent.mkdir(parents=True)

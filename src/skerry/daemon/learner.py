@@ -171,6 +171,10 @@ class FolderLearner:
     def desk(self) -> SiteDesk:
         return SiteDesk(self._bundle.plan, self._folder, self._trainer, lambda: self._average_digest)
 
+    async def new_bar(self, is_barred: bool) -> bool:
+        await self._trainer.wait_for(lambda: self._trainer.status.is_barred == (not is_barred), None)
+        return not is_barred
+
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
         return await self._trainer.score(correction, adjusts=adjusts)
 

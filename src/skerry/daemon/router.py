@@ -114,6 +114,8 @@ class Router:
                 return await self._merge.sealing.answer(peer, request)
             case m.Join() | m.Witness() | m.Prepare() | m.Accept():
                 return await self._voter.vote(peer, request)
+            case m.Barred():
+                self._merge.sealing.bars.note(peer, request.is_barred)
             case m.ClockMoved():
                 self._member.doubt_clock()
             case m.Finish():

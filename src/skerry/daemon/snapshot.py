@@ -44,6 +44,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     problem: str | None = None  # the last thing that went wrong, kept after training resumes
     warning: str | None = None  # set while the drift is too large, and names the remedy
     suspicion: str | None = None  # why the site has had to hold itself to its peers
+    is_barred: bool | None = None  # from judging, if it remembers that passes have left it out
     steps: int = 0
     checkpoint_steps: int = 0
     step_s: float = 0.0  # how long the last step took

@@ -261,6 +261,13 @@ class Assess(Message, frozen=True, tag=13):
     candidate: Candidate | None
     hold_s: Seconds
     heard: tuple[Count, ...] = ()  # by cell, of how many sites the proposer has sums. A relay sends none of fewer
+    barred: tuple[Count, ...] = ()  # as surveys have told
+
+
+class Barred(Message, frozen=True, tag=70):
+    """Whether the passes have left the sender out for wrong data. Its cell remembers that, in case it forgets."""
+
+    is_barred: bool
 
 
 class Assessment(Message, frozen=True):
@@ -279,6 +286,7 @@ class Assessment(Message, frozen=True):
     working: int = 0  # of the pending sites, those whose trainers are scoring
     waited_s: Seconds = 0  # the most that a survey has told
     traces: Traces | None = None  # of the sites that are not in the average
+    barred: tuple[Count, ...] = ()  # for a survey: the sites whose rows must not judge
 
 
 class Detour(Message, frozen=True, tag=41):
@@ -325,6 +333,7 @@ Request = (
     | Inspect
     | PullParent
     | Survey
+    | Barred
     | Assess
     | Relay
     | Finish

@@ -253,6 +253,10 @@ class Withheld(Struct, frozen=True, array_like=True):
         saved = (self.average.loss - self.final.loss) / (abs(self.average.loss) or 1)
         return (weight * saved + vote.saving) / (weight + vote.weight)
 
+    def only_lines(self) -> "Withheld":
+        """Those of single sites in the scorecard, which decide nothing."""
+        return Withheld(by_site=(self.heldout or self).by_site)
+
     def without_candidate(self) -> "Withheld":
         """For a seal of no correction, where the average is the final model."""
         heldout, with_parent = (each and each.without_candidate() for each in (self.heldout, self.with_parent))

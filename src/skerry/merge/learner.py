@@ -92,6 +92,9 @@ class Learner(Protocol):
     def desk(self) -> Desk:
         """Asked for once, and only if the plan has whole passes."""
 
+    async def new_bar(self, is_barred: bool) -> bool:
+        """Whether most passes have left the site out for wrong data, once its trainer says otherwise than that."""
+
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
         """Of the average with this correction, on withheld rows. Waits for a trainer, however often it restarts.
 

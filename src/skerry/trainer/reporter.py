@@ -94,6 +94,7 @@ class Reporter:
             problem=printable(refusal or "; ".join(filter(None, problems))) or None,
             warning=warning,
             suspicion=self._trainee.mixer.suspicion,
+            is_barred=self._trainee.is_barred,
             steps=self._trainee.steps,
             checkpoint_steps=self._checkpointer.durable_steps,
             step_s=self.step_s,

@@ -89,6 +89,7 @@ class Trainee:
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.own_scores: Callable[[], OwnScores | None] = lambda: None
+        self.is_barred: bool | None = None  # as in its status
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
         self._peers: dict[int, Meeting] = {}

@@ -25,6 +25,11 @@ class PassRecord(Struct):
         return self.left_out < PASSES_TO_NAME or 4 * self.numbers <= self.passes * (self.passes + 1)
 
     @property
+    def is_barred(self) -> bool | None:
+        """None if it was hardly left out, which it may only have forgotten."""
+        return None if self.left_out < PASSES_TO_NAME else not self.may_judge
+
+    @property
     def suspicion(self) -> str | None:
         if self.left_out < PASSES_TO_NAME or not self.finding:
             return None
@@ -33,4 +38,4 @@ class PassRecord(Struct):
 
     def counted(self, sums: Withheld) -> Withheld:
         """What the site gives the seal of its sums. If it may not judge, that is only its own line of the scorecard."""
-        return sums if self.may_judge else Withheld(by_site=(sums.heldout or sums).by_site)
+        return sums if self.may_judge else sums.only_lines()

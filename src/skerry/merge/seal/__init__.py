@@ -7,6 +7,7 @@
     hearing    what is known of each site for the verdict, in a real fleet or a simulated one
     value      the value that is proposed
     canvass    puts one request to every cell, through a relay in each
+    bars       which members must not judge, since the passes have left them out
     assessor   a site's own part: holding a candidate's bytes, and scoring them
 
 It is single-decree Paxos. The acceptors are all sites, and a quorum is a majority of the members in a majority of the

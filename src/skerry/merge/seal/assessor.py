@@ -16,6 +16,7 @@ from skerry.formats.withheld import LACKS, UNREAD, Withheld
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import RETIRED, Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.seal.bars import Bars
 from skerry.merge.seal.hearing import testimony
 from skerry.waiting import Signal, change, now, until
 
@@ -34,6 +35,7 @@ class Assessor:
     ) -> None:
         self._context, self._store, self._chunks, self._learner = context, store, chunks, learner
         self._clock, self._disk_failure = clock, disk_failure
+        self.bars = Bars(context, store, learner)
         self._work: dict[Candidate | None, asyncio.Task[object]] = {}
         self._scores: dict[Candidate | None, Withheld | None] = {}
         self._trainer = asyncio.Lock()  # it answers one question at a time
@@ -99,7 +101,8 @@ class Assessor:
         if isinstance(request, Survey):
             self._waited_s = max(self._waited_s, request.waited_s)
             await until(lambda: self.has_ended, self.changed, timeout_s=request.hold_s)
-            return Assessment(int(self.has_ended), int(not self.has_ended), self.outcome, waited_s=self._waited_s)
+            counts = int(self.has_ended), int(not self.has_ended)
+            return Assessment(*counts, self.outcome, waited_s=self._waited_s, barred=self.bars.barred)
         candidate = request.candidate
         self.take_up(candidate)
         deadline = now() + request.hold_s
@@ -108,9 +111,11 @@ class Assessor:
         if self._is_unread(candidate):  # each request has it try again
             await asyncio.wait([self._work[candidate]], timeout=max(0, deadline - now()))
         is_through, has_answered = self._is_through(candidate), candidate in self._scores
+        if (sums := self._scores.get(candidate)) and self.bars.is_own_site_among(request.barred):
+            sums = sums.only_lines()
         has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
         return replace(
-            testimony(self._context.me, self._scores[candidate]) if has_answered else Assessment(),
+            testimony(self._context.me, sums) if has_answered else Assessment(),
             ready=int(self.holds(candidate)),
             pending=int(not (is_through or has_no_room)),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,

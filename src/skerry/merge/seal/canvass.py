@@ -103,6 +103,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         trainerless=sum(part.trainerless for part in parts),
         unread=tuple(sorted(site for part in parts for site in part.unread)),
         stand_ins=tuple(sorted(site for part in parts for site in part.stand_ins)),
+        barred=tuple(sorted({site for part in parts for site in part.barred})),
         working=sum(part.working for part in parts),
         waited_s=max((part.waited_s for part in parts), default=0),
         traces=sum(traces, Traces()) if (traces := [part.traces for part in parts if part.traces]) else None,

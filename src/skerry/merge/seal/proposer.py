@@ -58,6 +58,7 @@ class Proposer:
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
         self._open: Findings | None = None  # on which that rests, if missing sites could turn it round
         self._unheard: set[int] = set()  # cells that have once left a request for scores unanswered
+        self._barred: tuple[int, ...] = ()
         self._idle_s = 0.0  # spent on sites that are away, over all candidates and with the calls' timeouts
         self._waited_s = 0.0  # in vain, by all proposers that this one has heard of
         self._judged = 0  # candidates, in this attempt
@@ -109,7 +110,7 @@ class Proposer:
         if not (old := self._open):
             return False
         heard = tuple(2 * len(cell) for cell in self._context.topology.cells)  # so no sums are sent
-        request = Assess(old.candidate, self._context.patience_s / 2, heard)
+        request = Assess(old.candidate, self._context.patience_s / 2, heard, self._barred)
         state = added((await self._ask_for_scores(request, 0)).values())
         return not {*state.scorers}.difference(state.unread).isdisjoint(old.missing)
 
@@ -161,7 +162,7 @@ class Proposer:
         while True:
             began = now()
             heard = tuple(summed_sites(fullest.get(cell, Assessment())) for cell in range(len(context.topology.cells)))
-            by_cell = await self._ask_for_scores(Assess(candidate, hold_s, heard), shift)
+            by_cell = await self._ask_for_scores(Assess(candidate, hold_s, heard, self._barred), shift)
             found, is_held = self._findings(candidate, _with_earlier(by_cell, fullest)), self._is_quorum(by_cell)
             state, verdict = found.assessment, found.verdict
             has_moved = state.chunks > most_chunks or found.weight > most_weight
@@ -239,6 +240,7 @@ class Proposer:
         if not self._is_quorum(surveys := await self._assess(Survey(hold_s, self._waited_s), spare_s)):
             raise NoQuorum
         self._waited_s = max(self._waited_s, *(each.waited_s for each in surveys.values()))
+        self._barred = tuple(sorted({*self._barred}.union(*(each.barred for each in surveys.values()))))
         return surveys
 
     async def _assess(self, request: Survey | Assess, spare_s: float, shift: int = 0) -> dict[int, Assessment]:

@@ -55,6 +55,7 @@ class Sealing:
     ) -> None:
         self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
         self._assessor, self._relayer, self._clock = assessor, Relayer(context), clock
+        self.bars = assessor.bars
         self._proposer: Proposer | None = None
         self._records: dict[int, Record] = {}
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
@@ -62,6 +63,7 @@ class Sealing:
 
     async def open(self) -> None:
         """What the site has voted for, or learned, must outlast whatever aligning clears away after a restart."""
+        await self.bars.open()
         for stored in (await self._store.get(SEAL, [0])).values():
             self._voter.learn(msgspec.msgpack.decode(stored, type=Seal))
         slot = self._voter.memory.slot(SEAL_SLOT)
@@ -77,7 +79,7 @@ class Sealing:
         self._records = records
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
-        await race(self._take_part(None if is_over else align), self._learn())
+        await race(self._take_part(None if is_over else align), self._learn(), self.bars.follow_trainer())
         seal = self._voter.seal()
         assert seal
         self.began_at = self.began_at or now()

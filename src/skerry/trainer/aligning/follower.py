@@ -49,7 +49,7 @@ class Follower:
         self._visitor: Visitor | None = None
         self._fit: Fit | None = None
         self._record = read_record(bundle)
-        trainee.mixer.pass_suspicion = self._record.suspicion
+        trainee.mixer.pass_suspicion, trainee.is_barred = self._record.suspicion, self._record.is_barred
 
     @property
     def is_due(self) -> bool:
@@ -138,6 +138,7 @@ class Follower:
         mixer = self._trainee.mixer
         self._record.add(finding)
         mixer.pass_suspicion = self._record.suspicion or mixer.pass_suspicion
+        self._trainee.is_barred = self._record.is_barred
         write_record(self._bundle, self._record)
 
     def _start(self, schedule: AlignSchedule) -> Aligner:
