@@ -71,6 +71,15 @@ def test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away(last_state, is_t
     assert asyncio.run(ask()) is is_lost
 
 
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_the_successor_of_a_failed_trainer_is_not_lost_while_it_is_busy_starting(is_idle, monkeypatch):
+    monkeypatch.setattr("skerry.daemon.trainer_server.time", clock := SimpleNamespace(monotonic=lambda: 1000.0))
+    server = TrainerServer(PLAN, lambda *_, **__: None, TrainerStatus(), lambda: None)
+    server.record_failure("the trainer was killed")
+    server.has_process, server.is_idle, clock.monotonic = True, is_idle, lambda: 1300.0
+    assert server.is_lost == is_idle
+
+
 def test_a_trainer_is_not_lost_for_having_slept_with_its_machine(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: 1000.0)
     monkeypatch.setattr("skerry.daemon.trainer_server.time", clock)

@@ -21,3 +21,15 @@ def test_only_the_runs_first_order_ends_aligning(project, monkeypatch, caplog, i
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     assert skerry_json("finish", project.observer)["quick"] == is_first
     assert {order.quick for order in orders} == {is_first} and "--quick" in caplog.text
+
+
+def test_repeating_an_order_that_came_too_late_to_move_the_cutoff_does_not_end_aligning(project, monkeypatch):
+    project.provision()
+    cutoff_s = project.bundle("north").plan.cutoff_s
+
+    async def ask(site, request, kind):
+        return FinishReply(cutoff_s, cutoff_s + 1, aligning=is_aligning)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    for is_aligning in (False, True):
+        assert not skerry_json("finish", project.observer)["quick"], is_aligning

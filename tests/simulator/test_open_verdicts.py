@@ -73,6 +73,22 @@ def test_sites_whose_links_heal_shortly_before_the_deadline_are_heard(monkeypatc
     assert fleet.finals[0].manifest.corrections
 
 
+def test_past_the_deadline_lost_trainers_with_most_of_the_weight_still_get_ten_minutes():
+    with sealing(4, 4) as (fleet, _):
+        fleet.aligning_s = lambda site: fleet.plan.duration_s
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == 4, within_s=fleet.plan.duration_s)
+        for learner in (learners := [machine.incarnation.learner for machine in fleet.machines[1:]]):
+            learner.has_trainer.clear()
+            learner.is_trainer_lost = True
+        fleet.record(fleet.machines[1], "FAULT lost trainers")
+        run_to(fleet, "proposing")
+        fleet.run_for(500)
+        for learner in learners:
+            learner.has_trainer.set()
+        contributors(fleet)
+    assert fleet.finals[0].manifest.corrections
+
+
 def test_an_order_ends_the_wait():
     with sealing(4, 4, duration_s=20 * HOUR_S) as (fleet, trouble):
         heal = without_a_site(fleet, trouble)

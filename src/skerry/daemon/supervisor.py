@@ -19,6 +19,7 @@ from skerry.waiting import race
 
 FIRST_RETRY_S = 1.0
 LONGEST_RETRY_S, LONGEST_RETRY_SHARE = 1800.0, 1 / 32  # of the training time
+MERGE_RETRY_S = 120.0  # the longest past the cutoff, since the seal may wait for only ten minutes
 HUNG_AFTER_TIMEOUTS = 60  # ten minutes at least, and twice as many after each trainer that was killed
 BUSY_TIMEOUT = 1 / 6  # what one counts while a trainer that has not joined is at work
 IDLE_SHARE = 0.005  # of a processor
@@ -87,7 +88,7 @@ class Supervisor:
                 trainer.record_failure(failure.problem)
             if time.monotonic() - began_s > LONGEST_RETRY_S:
                 retry_s = FIRST_RETRY_S
-            await asyncio.sleep(retry_s)
+            await asyncio.sleep(min(retry_s, MERGE_RETRY_S + max(0, site.clock.cutoff_s - site.clock.elapsed_s())))
             retry_s = min(2 * retry_s, longest_s)
             past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= site.clock.cutoff_s
             is_over = (past_cutoff and not plan.align) or trainer.status.state == "done"

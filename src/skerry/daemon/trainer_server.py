@@ -78,6 +78,8 @@ class TrainerServer:
     def is_lost(self) -> bool:
         """A trainer that is busy starting is not, however long it takes. Any other trouble must have lasted a while."""
         state, silent_s = self.status.state, self.awake_s() - self._heard_at_s
+        if state in AWAY and self.has_process:
+            return False
         if state == "stalled":
             return silent_s > self.patience_s + (HUNG_STEP_S if self._status.state == "training" else COMEBACK_S)
         if state == "failed":

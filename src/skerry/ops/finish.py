@@ -96,7 +96,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     raise BadInput(_TOO_SOON)
                 quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
-                    is_first = known_s == plan.cutoff_s
+                    is_first = known_s == plan.cutoff_s and plan.digest not in _noted(bundle)
                     cells = await ask(_of_each_cell(plan), None) if is_first else {}
                     is_holding = any(reply.is_holding for reply in cells.values())
                     quick = is_first and not is_holding
@@ -104,6 +104,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
                 if ordered.cutoff_s == plan.cutoff_s and not (quick or is_holding):
+                    _note(bundle, ordered)
                     return _awaiting(ordered, plan, silent - heard)
                 order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick, gives_up=gives_up)
                 batch = list(replies)
@@ -114,11 +115,19 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
         raise BadInput(_UNTRAINED)
     if not ordered or not ordered.told:
         raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
+    _note(bundle, ordered)
+    return _awaiting(ordered, plan, silent - heard)
+
+
+def _noted(bundle: Bundle) -> dict[str, float]:
+    return read_json(path, dict[str, float], "delete it") if (path := bundle.path / _CUTOFFS_FILE).exists() else {}
+
+
+def _note(bundle: Bundle, ordered: Ordered) -> None:
     try:
-        write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
+        write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({bundle.plan.digest: ordered.cutoff_s}))
     except OSError as error:
         log.warning("The order stands, but cannot be noted here (%s), so `fetch --wait` may notice it late.", error)
-    return _awaiting(ordered, plan, silent - heard)
 
 
 def _awaiting(ordered: Ordered, plan: Plan, silent: set[int]) -> Ordered:
@@ -136,9 +145,7 @@ def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
 
 def ordered_cutoff_s(bundle: Bundle) -> float:
     """The plan's cutoff, or the earlier one that was ordered with this bundle."""
-    path = bundle.path / _CUTOFFS_FILE
-    cutoffs = read_json(path, dict[str, float], "delete it") if path.exists() else {}
-    return cutoffs.get(bundle.settings.plan, bundle.plan.cutoff_s)
+    return _noted(bundle).get(bundle.settings.plan, bundle.plan.cutoff_s)
 
 
 def _of_each_cell(plan: Plan) -> list[int]:

@@ -172,11 +172,10 @@ class Proposer:
             early_s = self._time_left_s() if may_turn and not self._is_hurried(0) else 0.0
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
-            silent = found.declined + state.trainerless
-            has_all = found.weight + silent >= self._total_weight and not state.pending
+            has_all = found.weight + found.declined >= self._total_weight and not state.pending
             is_mending = bool(state.pending or state.unread)
             is_needed = bool(candidate and verdict.is_open and (is_mending or not (has_all or verdict.ships)))
-            is_needed &= self._is_most(self._total_weight - silent)
+            is_needed &= self._is_most(self._total_weight - found.declined)
             if is_held and not (is_needed or early_s > 0) and not (candidate and state.working):
                 if not state.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
@@ -184,7 +183,7 @@ class Proposer:
             if is_idle := is_held and not (has_moved or state.pending):
                 shift = (shift + 1) % RELAYS_TRIED  # a relay's own links may be why scores are missing
                 self._idle_s += max(hold_s, now() - began)
-            may_come = is_mending or not self._is_most(found.weight + silent)
+            may_come = is_mending or not self._is_most(found.weight + found.declined)
             may_come = may_come if is_held else bool(self._schedule.visits)  # those leave no earlier model to turn to
             limit_s = self._limit_s(is_patient=(is_patient := may_come and not is_hurried))
             patient_s = stalled_s if is_patient else patient_s
