@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from simulator.plans import Setting
 from skerry.budget.meter import Purpose
+from skerry.daemon.inspection import PULSE, pulse
 from skerry.daemon.parent import ParentModel
 from skerry.fleet.bundle import file_digest
 from skerry.merge.keeping.sender import billed_bytes
@@ -31,6 +32,8 @@ def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4
 
     def site(index):
         async def try_ask(peer, request, *_):
+            if request == PULSE:
+                return pulse(parent=await models[peer].stock())
             part = await models[peer].answer(index, request)
             if isinstance(part, bytes):
                 await asyncio.sleep(0.002)
@@ -45,7 +48,10 @@ def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4
             index=index,
             state_dir=folder,
             salvaged_state_dir=None,
-            settings=SimpleNamespace(parent=SimpleNamespace(digest=file_digest(paths[holders[0]]))),
+            holds_earlier_run=False,
+            settings=SimpleNamespace(
+                parent=SimpleNamespace(digest=file_digest(paths[holders[0]]), size_bytes=size_bytes)
+            ),
             fetched_parent_path=paths[index],
             find_parent=lambda: paths[index] if paths[index].exists() else None,
         )
@@ -80,3 +86,8 @@ def test_one_holder_that_can_pay_for_one_copy_is_enough_for_five_askers(tmp_path
 def test_the_parent_takes_none_of_alignings_bytes(tmp_path):
     _, rooms = pass_round(tmp_path, 865_000, [1, 2, 3], 100_000, align_bytes=10**7)
     assert min(rooms) >= 0
+
+
+def test_a_download_that_cannot_end_is_not_begun(tmp_path):
+    has_it, rooms = pass_round(tmp_path, 865_000, [1, 2, 3], 280_000)
+    assert not has_it[0] and set(rooms) == {280_000}

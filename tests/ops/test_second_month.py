@@ -1,5 +1,6 @@
 """Next month's run on separately started nodes, after the roster and the task have both changed."""
 
+import json
 import shutil
 
 from skerry.tensors.files import read_manifest
@@ -15,6 +16,11 @@ def run_to_the_end(project, names):
     for name in names:
         wait_until(lambda name=name: not project.bundle(name).holds_earlier_run, "the last run's log to make way")
         project.await_event(name, "scored")
+
+
+def carriers(project, out, *options):
+    skerry("provision", project.fleet, "--out", out := project.folder / out, *options)
+    return {path.parent.name for path in out.rglob("parent.safetensors")}
 
 
 def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, caplog):
@@ -71,3 +77,10 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     (project.site("west") / "final.safetensors").unlink()
     project.start("west")
     assert "left the roster" in project.wait("west", status=2)
+
+    summaries = json.loads((second / "summaries.json").read_text())
+    del summaries["east"]  # as if it had died once its contribution was saved
+    (second / "summaries.json").write_text(json.dumps(summaries))
+    assert "south" in carriers(project, "mended", "--replace", "south")
+    project.set(name="march", start="in 1 h", init_from="second result/final.safetensors")
+    assert carriers(project, "march") == {"east", "south", "away"}

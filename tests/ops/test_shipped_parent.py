@@ -6,13 +6,18 @@ from pathlib import Path
 import pytest
 from safetensors.torch import save_file
 
+from skerry.fleet.bundle import Bundle
 from skerry.tasks.loading import load_task
 from tests.ops.projects import SITES
 from tests.ops.test_doctor import probe
 
 
-def pretrain(project, name):
-    save_file(load_task(project.folder / "task.py").build_model().state_dict(), path := project.folder / name)
+def pretrain(project, name, **metadata):
+    save_file(
+        load_task(project.folder / "task.py").build_model().state_dict(),
+        path := project.folder / name,
+        metadata or None,
+    )
     project.set(name=name, init_from=name)
     return path
 
@@ -60,3 +65,15 @@ def test_doctor_fails_once_no_neighbour_has_the_parent(project):
         assert not probe(*map(project.bundle, SITES))
         (project.site(site) / "parent.safetensors").unlink()
     assert "neither this site nor any neighbour has" in probe(*map(project.bundle, SITES))
+
+
+def test_doctor_fails_where_the_neighbours_cannot_pay_for_the_parent(project):
+    ashore = pretrain(project, "first", padding="0" * 12_000_000)
+    project.set(budget="5 MB")
+    project.provision()
+    ashore.unlink()
+    (project.site("north") / "parent.safetensors").unlink()
+    north, *others = map(project.bundle, SITES)
+    assert not probe(*others, north)
+    for bundles in [north], [north, *others], [Bundle.open(project.observer), north, *others]:
+        assert "is missing at north, and the neighbours lack" in probe(*bundles)

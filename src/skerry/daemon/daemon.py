@@ -225,7 +225,7 @@ class Daemon:
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:
-            return pulse(self.site.recorded_bytes(peer), bool(await asyncio.to_thread(self.bundle.find_parent)))
+            return pulse(self.site.recorded_bytes(peer), await self.parent.stock())
         ledger = self.site.account.ledger
 
         def spares(amount: int) -> bool:

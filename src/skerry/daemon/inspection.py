@@ -23,12 +23,20 @@ PULSE = Inspect("pulse")
 _HISTORY_POINTS = {STATUS: 12, SUMMARY: 120}
 
 
+class ParentStock(Struct, frozen=True, array_like=True):
+    """Where a site stands with the model that the run starts from."""
+
+    has_copy: bool = False
+    spare_bytes: int = 0  # of that copy, which it can pay to send
+    lacking_bytes: int = 0  # which it needs
+
+
 class Pulse(Struct, frozen=True, array_like=True):
     unix_s: float
     version: str
     torch_version: str
     asker_spent_bytes: int | None = None  # the most that the asking site may have sent, if a member of its cell answers
-    has_parent: bool = False  # a copy of the model that the run starts from
+    parent: ParentStock | None = None
 
 
 def torch_version() -> str:
@@ -36,8 +44,8 @@ def torch_version() -> str:
     return version("torch").partition("+")[0]
 
 
-def pulse(asker_spent_bytes: int | None = None, has_parent: bool = False) -> bytes:
-    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, has_parent))
+def pulse(asker_spent_bytes: int | None = None, parent: ParentStock | None = None) -> bytes:
+    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, parent))
 
 
 def answer_inspection(

@@ -3,21 +3,29 @@
 The site asks its neighbours in turn for one part each, so that no one budget pays for it all. A neighbour that is
 short of bytes sends a smaller part. What has arrived is on the site's disk, and a restart goes on from there.
 
-Only a whole copy can be passed on. So a neighbour that cannot pay for two downloads sees the first to its end.
+Only a whole copy is of use. So a site asks for no part until its neighbours can pay for all, and a neighbour that
+cannot pay for two downloads sees the first to its end.
 """
 
 import asyncio
+import bisect
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import takewhile
+from pathlib import Path
 from random import Random
 
+import msgspec
+
+from skerry.budget.ledger import Ledger
 from skerry.budget.meter import Meter, Purpose
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.inspection import PULSE, ParentStock, Pulse
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.fleet.cells import Topology
 from skerry.formats.messages import PullParent
+from skerry.formats.plan import Plan
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.net.peers import Peers
 from skerry.tensors.files import write_state
@@ -32,6 +40,33 @@ def lacks_parent(bundle: Bundle) -> bool:
     """A site that has derived its initial weights needs the parent no more."""
     has_initial = StateFolder(bundle.state_dir).initial.exists() and not bundle.holds_earlier_run
     return bool(bundle.settings.parent) and not has_initial and not bundle.find_parent()
+
+
+def stock_of(bundle: Bundle, spare_bytes: int) -> ParentStock:
+    if bundle.find_parent():
+        return ParentStock(True, spare_bytes)
+    if not ((parent := bundle.settings.parent) and lacks_parent(bundle)):
+        return ParentStock()
+    arrived_bytes = 0
+    with suppress(OSError):
+        arrived_bytes = 0 if bundle.holds_earlier_run else _arriving(bundle).stat().st_size
+    return ParentStock(lacking_bytes=max(1, parent.size_bytes - arrived_bytes))
+
+
+def planned_spare_bytes(plan: Plan, site: int) -> int:
+    """How much of the parent a site can send, if it has spent nothing yet."""
+    ledger = Ledger(plan.budget, plan.sites[site].budget_bytes)
+    return _most(plan, site, lambda size: ledger.affords(round(billed_bytes(plan, size)), Purpose.GOSSIP, bulk=True))
+
+
+def _most(plan: Plan, site: int, spares: Callable[[int], bool]) -> int:
+    """The last part leaves as much again."""
+    too_much = bisect.bisect_left(range(plan.sites[site].budget_bytes), True, key=lambda size: not spares(size))
+    return too_much - LEAST_PART_BYTES if too_much > 2 * LEAST_PART_BYTES else 0
+
+
+def _arriving(bundle: Bundle) -> Path:
+    return bundle.fetched_parent_path.with_suffix(".part")
 
 
 def _take_over_from_stuck_run(bundle: Bundle) -> None:
@@ -57,7 +92,8 @@ class ParentModel:
     ) -> None:
         self._bundle, self._peers, self._random, self._on_problem = bundle, peers, random, on_problem
         self._meter, self._part_bytes, self._finished = meter, bundle.plan.merge.batch_bytes, finished
-        self._arriving = bundle.fetched_parent_path.with_suffix(".part")
+        self._arriving = _arriving(bundle)
+        self._offered_bytes: dict[int, int] = {}  # by each neighbour, when it last answered
         self._promised: dict[int, tuple[int, float]] = {}  # by asker: the bytes that it lacked, and until when
         self.is_here = asyncio.Event()  # also set where the site needs none
 
@@ -67,17 +103,21 @@ class ParentModel:
         while parent is not None and await asyncio.to_thread(lacks_parent, self._bundle):
             await can_send.wait()
             try:
-                if await self._download(parent.digest):
+                if await self._is_paid_for() and await self._download(parent.digest):
                     if await asyncio.to_thread(file_digest, self._arriving) == parent.digest:
                         self._arriving.replace(self._bundle.fetched_parent_path)
                         continue
                     self._arriving.unlink()
-                problem = "no neighbour can send it. Copy that file to parent.safetensors in the bundle"
+                problem = "its neighbours cannot send it. Copy that file to parent.safetensors in the bundle"
             except OSError as error:
                 problem = f"its disk cannot take it ({error.strerror})"
             self._on_problem(f"it lacks the model that the run starts from, and {problem}")
             await retries.sleep()
         self.is_here.set()
+
+    async def stock(self) -> ParentStock:
+        spare_bytes = _most(self._bundle.plan, self._bundle.index, self._spares)
+        return await asyncio.to_thread(stock_of, self._bundle, spare_bytes)
 
     async def answer(self, peer: int, request: PullParent) -> bytes | float | None:
         """A part that is cut off is wasted, so it takes at most half of what the site can spare."""
@@ -102,6 +142,18 @@ class ParentModel:
         purposes = [Purpose.EARLIER_RUN] + [Purpose.GOSSIP] * (not self._finished.is_set())
         amount = round(billed_bytes(self._bundle.plan, payload_bytes))
         return all(self._meter.affords(amount, purpose, bulk=True) for purpose in purposes)
+
+    async def _is_paid_for(self) -> bool:
+        """Whether the neighbours can spare the rest between them. They need not all be up at once."""
+
+        async def ask(peer: int) -> None:
+            if answer := await self._peers.try_ask(peer, PULSE, bytes, Purpose.EARLIER_RUN):
+                with suppress(msgspec.DecodeError):
+                    stock = msgspec.msgpack.decode(answer, type=Pulse).parent
+                    self._offered_bytes[peer] = stock.spare_bytes if stock else 0
+
+        await asyncio.gather(*map(ask, Topology(self._bundle.plan.cells).neighbours(self._bundle.index)))
+        return sum(self._offered_bytes.values()) >= (await self.stock()).lacking_bytes
 
     async def _download(self, digest: str) -> bool:
         """Whether the last part has arrived."""

@@ -79,6 +79,7 @@ class ParentFile(Struct, frozen=True):
     path: str  # where it was provisioned
     digest: str
     is_comparable: bool = True  # a run of an earlier release has trained on the rows that sites now withhold
+    size_bytes: int = 0  # 0 up to 0.9.0
 
 
 class StuckPlace(Struct, frozen=True):

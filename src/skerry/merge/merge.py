@@ -4,6 +4,7 @@ Nothing but the decided seal leads from the average to a final model. Both are f
 store, so a restarted site writes them again without a quorum, and a latecomer needs only one finished neighbour.
 """
 
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -32,6 +33,7 @@ from skerry.tensors import correction
 from skerry.tensors.codec import Codec
 from skerry.tensors.scales import Scales, fold
 from skerry.tensors.state import State, state_digest
+from skerry.waiting import now
 
 
 class Merge:
@@ -54,10 +56,11 @@ class Merge:
         self.chunks = chunks = Chunks(context, store, offload)
         schedule = context.plan.align
         self.align = Align(context, schedule, store, chunks, learner, offload, member, clock) if schedule else None
-        self._assessor = Assessor(context, clock, store, chunks, learner, lambda: self._disk_failure or store.failure)
+        self._assessor = Assessor(context, clock, store, chunks, learner, self._hindrance)
         self.sealing = Sealing(context, voter, store, self._assessor, order.quick.is_set, clock)
         self.average: Manifest | None = None  # once it is on disk
         self._disk_failure: str | None = None
+        self._lacks_initial_from = math.inf
 
     async def open(self) -> None:
         """Call once the voter is open."""
@@ -114,6 +117,11 @@ class Merge:
             return self.commit.waiting()
         return self.align.waiting() if self.align and self.phase() == "aligning" else self.sealing.waiting()
 
+    def _hindrance(self) -> str | None:
+        """What keeps this site from judging until somebody mends it."""
+        lacks_initial = not self.average and now() > self._lacks_initial_from
+        return self._disk_failure or self._store.failure or ("it has no initial weights" if lacks_initial else None)
+
     async def _seal(self, average: Manifest, decisions: list[Decision]) -> Seal:
         context = self._context
         context.account.ledger.start_aligning()
@@ -143,7 +151,9 @@ class Merge:
         return await align.run(decisions)
 
     async def _assemble(self, decisions: list[Decision], totals: list[bytes]) -> State:
+        self._lacks_initial_from = now() + self._context.patience_s
         initial = await self._learner.initial()
+        self._lacks_initial_from = math.inf
         return await self._offload(lambda: self._codec.assemble(totals, total_weight(decisions), initial))
 
     def _folded(self, average: State, chunks: list[bytes] | None = None) -> tuple[State, Scales, str]:

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from importlib.metadata import version
 
 import msgspec
@@ -22,8 +22,8 @@ import msgspec
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling, listed_addresses
 from skerry.daemon.doctor_usage import DoctorUsage
-from skerry.daemon.inspection import PULSE, Pulse, pulse, readable, torch_version
-from skerry.daemon.parent import lacks_parent
+from skerry.daemon.inspection import PULSE, ParentStock, Pulse, pulse, readable, torch_version
+from skerry.daemon.parent import planned_spare_bytes, stock_of
 from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import PARENT_FILE, Bundle
@@ -38,6 +38,7 @@ from skerry.ops.observer import observing
 from skerry.ops.overview import WRONG_CLOCK_S
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
+PARENT_SLACK = 1.25  # neighbours gossip while they send it
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
 _NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
 
@@ -46,7 +47,7 @@ _NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
 class _Reply:
     ahead_s: float  # our clock, of the peer's
     versions: dict[str, str]  # by program
-    has_parent: bool
+    parent: ParentStock
 
 
 @asynccontextmanager
@@ -85,7 +86,8 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
 class _Probe:
     def __init__(self, bundle: Bundle, wait_s: float) -> None:
         self._bundle, self._addresses = bundle, listed_addresses(bundle)
-        self._has_parent = bool(bundle.find_parent())
+        is_site = bundle.index != OBSERVER
+        self._parent = stock_of(bundle, planned_spare_bytes(bundle.plan, bundle.index)) if is_site else ParentStock()
         self._deadline = time.monotonic() + wait_s
         self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._answered: list[int] = []
@@ -112,17 +114,9 @@ class _Probe:
         replies = {self._name(peer): answer for peer, answer in answers.items() if isinstance(answer, _Reply)}
         silent = {peer: answer for peer, answer in answers.items() if isinstance(answer, str)}
         clock = _check_clock(self._bundle, [reply.ahead_s for reply in replies.values()])
-        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *self._check_parent(replies, peers)]
-
-    def _check_parent(self, replies: dict[str, _Reply], asked: list[int]) -> list[Finding]:
-        bundle, is_observer = self._bundle, self._bundle.index == OBSERVER
-        if not (parent := bundle.settings.parent) or not (is_observer or lacks_parent(bundle)):
-            return []
-        if len(replies) < len(asked) or any(reply.has_parent for reply in replies.values()):
-            return []
-        nobody = "no site" if is_observer else "neither this site nor any neighbour"
-        remedy = f"Copy it to {PARENT_FILE} in each site's bundle"
-        return [Finding("model", "failed", f"{nobody} has {parent.path}, which the run starts from. {remedy}")]
+        stocks = {peer: answer.parent for peer, answer in answers.items() if isinstance(answer, _Reply)}
+        parent = _check_parent(self._bundle, stocks | {self._bundle.index: self._parent})
+        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *parent]
 
     async def check_incoming(self, caller: Caller) -> list[Finding]:
         """Has a peer dial this site, and a second one if that fails."""
@@ -148,7 +142,7 @@ class _Probe:
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()
-        return Parcel(msgspec.msgpack.encode(pulse(has_parent=self._has_parent)), Purpose.UPKEEP)
+        return Parcel(msgspec.msgpack.encode(pulse(parent=self._parent)), Purpose.UPKEEP)
 
     async def _ask(self, caller: Caller, peer: int) -> _Reply | str:
         """A refused connection costs one packet, so only that is tried again."""
@@ -161,7 +155,7 @@ class _Probe:
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 versions = {"skerry": theirs.version, "PyTorch": theirs.torch_version}
-                return _Reply(time.time() - theirs.unix_s, versions, theirs.has_parent)
+                return _Reply(time.time() - theirs.unix_s, versions, theirs.parent or ParentStock())
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()
                 if str(error) != NOT_LISTENING or left_s <= 0:
@@ -186,6 +180,31 @@ class _Probe:
 
     def _name(self, peer: int) -> str:
         return self._bundle.plan.sites[peer].name
+
+
+def _check_parent(bundle: Bundle, stocks: dict[int, ParentStock]) -> list[Finding]:
+    """A site checks for itself, and the observer for all. A silent neighbour may have the parent, and all its bytes."""
+    plan, topology = bundle.plan, Topology(bundle.plan.cells)
+
+    @cache
+    def spare_bytes(peer: int) -> int:
+        return stocks[peer].spare_bytes if peer in stocks else planned_spare_bytes(plan, peer)
+
+    stranded = [
+        site
+        for site, stock in stocks.items()
+        if bundle.index in (site, OBSERVER) and stock.lacking_bytes
+        if sum(map(spare_bytes, topology.neighbours(site))) < PARENT_SLACK * stock.lacking_bytes
+    ]
+    if not (stranded and (parent := bundle.settings.parent)):
+        return []
+    what, neighbours = f"{parent.path}, which the run starts from", topology.neighbours(stranded[0])
+    if bundle.index != OBSERVER and all(peer in stocks and not stocks[peer].has_copy for peer in neighbours):
+        problem = f"neither this site nor any neighbour has {what}"
+    else:
+        names = list_names([plan.sites[site].name for site in stranded])
+        problem = f"{what}, is missing at {names}, and the neighbours lack the copies or the bytes to send it"
+    return [Finding("model", "failed", f"{problem}. Copy it to {PARENT_FILE} in each such site's bundle")]
 
 
 def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:

@@ -42,7 +42,7 @@ from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.overlay_places import Places, overlay_folder
 from skerry.ops.overlay_recovery import GivenKeys
-from skerry.ops.parent_holders import sites_without_parent
+from skerry.ops.parent_holders import note_replaced, sites_without_parent
 from skerry.ops.pinning import pinned, requested_sites
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
@@ -172,6 +172,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
         _check_undo(fleet, last.plan, listed, bundles, authority)
     if fleet.overlay:
         GivenKeys.found_in(out, overlay_folder(fleet)).keep()
+    note_replaced(fleet, plan.name, replaced)
     for name in replaced:
         authority.replace(name)
     if places:
@@ -183,7 +184,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     bundles.write()
     if lacking:
         log.warning(
-            "No earlier run has left the model of init_from at %s, so their bundles carry it as %s.",
+            "No summaries.json beside the model of init_from shows it at %s, so their bundles carry it as %s.",
             list_names([site.name for site in plan.sites if site.name in lacking]),
             PARENT_FILE,
         )
@@ -230,7 +231,11 @@ def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
     init_from = fleet.training.init_from
     manifest = read_manifest(init_from) if init_from else None
     is_comparable = manifest is None or manifest.version >= MANIFEST_VERSION
-    parent = ParentFile(str(init_from), file_digest(init_from), is_comparable) if init_from else None
+    parent = (
+        ParentFile(str(init_from), file_digest(init_from), is_comparable, init_from.stat().st_size)
+        if init_from
+        else None
+    )
     return Inputs(
         task,
         task_files,
