@@ -21,3 +21,6 @@ Every other place that removes or replaces a file was read. These had the same m
 **Tests.** `tests/ops/test_task_files.py` and `tests/rehearsal/test_folder.py`.
 
 **Cost.** A task that writes beside itself leaves one folder in `unlisted/` at each start, and nothing clears those.
+
+An independent test of upgrades found that an edited unit or alert file in a bundle of 0.8.0, which records no digests, was still overwritten. Whatever differs from that release's text now moves to `unlisted/`.
+Test: `test_so_does_provisioning_over_a_bundle_that_records_no_digests`.

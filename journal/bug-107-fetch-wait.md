@@ -19,3 +19,8 @@ after `linger` since a site last answered and two minutes more. A download that 
 
 **Found by** a review of the code. An answer that could not be unpacked raised past the code that collects all sites' answers, and four places unpacked without a bound.
 Such a site now counts as silent, with the reason, and nothing unpacks to over 64 MiB (01f4ddef). Test: `tests/ops/test_unreadable_answers.py`.
+
+## It gave up while two sites of four were away
+
+**Found by** a test of the release, once: with one finished site killed and one frozen, `fetch --wait` got no piece and exited with 1. By reading, the other two had no quorum to record the bytes, and four tries took only six patiences.
+While any site is silent, it now goes on at doubling pauses, until a pause would outlast `linger`, and names those sites. Test: `test_a_download_waits_for_the_sites_that_the_others_need_in_order_to_serve_it`.

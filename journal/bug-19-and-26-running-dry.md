@@ -23,4 +23,4 @@ Every restart costs handshakes, and every lost disk a download. A cap pays for o
 Of the second site's 3.9 MB, 0.4 MB are sent. It forfeits 2.8 MB that it had prepaid, and the rest in allowances and tranches. Not prepaying after a lost disk would make that about 7 times, by arithmetic, but would leave
 such a site unable to serve a latecomer alone. We left it. The model is not lost with that site, and can be copied to it by hand.
 
-Both tests are in `tests/simulator/test_known_issues.py`, and are expected to fail.
+The first story [had a fix after all](bug-restarts-run-dry.md). The second is in `tests/simulator/test_known_issues.py`, and is expected to fail.

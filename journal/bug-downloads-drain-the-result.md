@@ -14,3 +14,8 @@ them only while a latecomer's download is left. It keeps the same from an earlie
 
 **Cost.** On a spent budget a replaced machine may need `parent.safetensors` by hand, which it says, and a large `--audit` may come back in part. Before a site has finished, the parent still comes out of gossip and then
 aligning, since a site without it cannot take part. A restart gives the observer one more download.
+
+## Last month's observer had no allowance
+
+Repeated downloads of last month's result still spent all of aligning's bytes, since the observer was charged like a latecomer. It now has a purpose of its own, `earlier_observer`.
+That may spend gossip's bytes, and aligning's only for its first download, so that one site is still enough for one `fetch`. Holding latecomers to gossip's bytes too would have broken promise 4. Tests: `tests/budget/test_earlier_result.py`.

@@ -12,5 +12,4 @@
 
 **Cost.** A site that stays unheard through several outages of its cell gets two grace periods in all, where it had one after each.
 
-**What remains.** Where a quorum needs the flapping member, and that one restarts more often than the grace period, the cell waits until it stays up. A restart forgets the timer,
-and without its word a minority would exclude a site.
+A member that the quorum needs and that keeps restarting had [a fix of its own](bug-restarts-put-off-an-exclusion.md).

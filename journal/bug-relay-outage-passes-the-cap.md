@@ -15,7 +15,11 @@
 | `try_interval: 2s`, which also delays each tunnel's retries | 24 B/s |
 | `retries: 1` | Nebula panics |
 
-**Why it stays open.** Any rate passes any budget in a long enough outage, and the merge must wait for as long. Nebula runs as root, outside the node,
-which can neither meter nor stop it. A whole run of 72 h without a relay would cost under 30 MB.
+**Fix.** The plan allows for the relay to be down for the whole run. Nebula makes ten tries of 234 B, and begins again at its next keepalive: every 25, 50 and 75 s at round trips of 0.05, 0.6 and 1.2 s.
+The plan's formula gives 25, 25 and 50.
 
-**Test.** `test_a_relay_that_is_down_costs_no_more_than_the_plan_allows`, which is expected to fail.
+**Cost.** 15 MB for 72 h at a round trip of 1.2 s, and 30 MB on short links, where keepalives took 1.7. A budget that cannot pay for that is refused.
+
+**What has no fix.** Any rate passes any budget in a long enough outage. Nebula runs as root, outside the node, which can neither meter nor stop it.
+
+**Tests.** `test_a_relay_that_is_down_costs_no_more_than_the_plan_allows`, and the one after it.

@@ -31,6 +31,11 @@ def _is_of_disk(error: BaseException | None) -> TypeGuard[OSError]:
     return isinstance(error, OSError) and bool(error.errno) and error.errno not in _OF_THE_INPUT
 
 
+def is_disk_full(error: BaseException) -> bool:
+    """Libraries that write files by themselves raise errors of their own, with the system's text."""
+    return any(os.strerror(number) in str(error) for number in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG))
+
+
 def raise_if_of_disk(error: Exception, path: object) -> None:
     """Comes before a failed read is called bad input, after which nothing starts a node again."""
     if _is_of_disk(error):

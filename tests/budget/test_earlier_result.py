@@ -1,6 +1,5 @@
 """What last month's result may cost this month's run."""
 
-import pytest
 from msgspec.structs import replace
 
 from skerry.budget.ledger import Ledger
@@ -8,8 +7,15 @@ from skerry.budget.meter import Purpose
 from tests.budget.test_ledger import BUDGET, PLAN, spend_all
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="last month's observer has no allowance of its own")
 def test_downloads_of_an_earlier_result_leave_aligning_its_bytes():
     ledger = Ledger(replace(PLAN, align_bytes=20_000), BUDGET)
-    spend_all(ledger, Purpose.EARLIER_RUN, bulk=True)
+    spend_all(ledger, Purpose.EARLIER_OBSERVER, bulk=True)
     assert ledger.align_room >= 20_000
+    assert ledger.affords(PLAN.merge_bytes // 4, Purpose.EARLIER_RUN, bulk=True)
+
+
+def test_the_first_of_them_is_served_even_once_gossips_bytes_are_spent():
+    ledger = Ledger(replace(PLAN, align_bytes=20_000), BUDGET)
+    spend_all(ledger, Purpose.GOSSIP, bulk=True)
+    spend_all(ledger, Purpose.EARLIER_OBSERVER, bulk=True)
+    assert ledger.by_purpose()[Purpose.EARLIER_OBSERVER] == PLAN.merge_bytes // 4

@@ -3,6 +3,7 @@ from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
 from skerry.errors import BadInput
+from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Replaced, Unreachable
 from tests.net.harness import fleet_of, on_loop
 
@@ -46,3 +47,14 @@ async def test_a_new_site_is_not_told_to_retire_by_one_that_is_still_in_the_earl
         with pytest.raises(Unreachable, match="another plan") as refusal:
             await new.ask(1)
         assert not isinstance(refusal.value, Replaced) and not lingering.callers
+
+
+@on_loop
+async def test_an_earlier_runs_handler_can_tell_its_observer_from_its_sites(tmp_path):
+    async def name_caller(caller, _):
+        return Parcel(b"%d" % caller, Purpose.EARLIER_OBSERVER)
+
+    async with fleet_of(tmp_path) as fleet:
+        await fleet.start(1, plan=replace(fleet.plan, name="next"), earlier_runs={fleet.plan.digest: name_caller})
+        for index in 0, OBSERVER:
+            assert int(await (await fleet.start(index)).ask(1)) == index

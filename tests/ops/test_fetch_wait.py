@@ -56,7 +56,9 @@ def overdue(project, monkeypatch, tmp_path):
             if is_out("summary", timeline.now_s):
                 return {}, dict.fromkeys(names, "no reply")
             is_over = timeline.now_s >= 1000 and not is_out("finisher", timeline.now_s)
-            return dict.fromkeys(names, Summary(ends_as if is_over else Status(None), 1)), {}
+            silent = dict.fromkeys(names[2:] * is_out("half", timeline.now_s), "no reply")
+            summary = Summary(ends_as if is_over else Status(None), 1)
+            return {name: summary for name in names if name not in silent}, silent
 
         async def fetch_model(_, __, snapshots, ___):
             if is_out("pieces", timeline.now_s):
@@ -97,6 +99,15 @@ def test_no_outage_that_passes_ends_the_wait(overdue, outage):
 def test_a_download_that_is_cut_off_goes_on(overdue):
     cuts = iter([True, True, False])
     assert overdue(lambda what, _: what == "pieces" and next(cuts)) == "final"
+
+
+def test_a_download_waits_for_the_sites_that_the_others_need_in_order_to_serve_it(overdue):
+    assert overdue(lambda what, at_s: what in ("half", "pieces") and at_s < 2000) == "final"
+
+
+def test_it_waits_for_those_only_while_they_can_still_be_lingering(overdue):
+    with pytest.raises(RunFailed, match="served only"):
+        overdue(lambda what, _: what in ("half", "pieces"))
 
 
 def test_the_wait_ends_once_all_sites_can_have_left(overdue):

@@ -8,12 +8,12 @@ import time
 
 import pytest
 
-from skerry.fleet.overlay import KEEPALIVE_S, OverlayTable
+from skerry.fleet.overlay import OverlayTable
 from skerry.ops.overlay import Overlay
 from skerry.planning import planner
-from skerry.planning.billing import DIAL_BYTES, KEEPALIVE_BYTES
+from skerry.planning.billing import outage_bytes
 from tests.fleets import write_fleet
-from tests.ops.projects import skerry
+from tests.ops.projects import skerry, skerry_json
 
 RELAYS = ["192.0.2.1:4242", "192.0.2.2:4242"]
 
@@ -39,7 +39,6 @@ def test_a_run_that_already_has_two_relays_can_still_replace_a_machine(tmp_path,
 
 
 @pytest.mark.skipif(not shutil.which("nebula"), reason="needs Nebula")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nebula dials on, and no meter can hold it back")
 def test_a_relay_that_is_down_costs_no_more_than_the_plan_allows(tmp_path):
     with socket.socket(type=socket.SOCK_DGRAM) as relay:
         relay.bind(("127.0.0.1", 0))
@@ -53,4 +52,9 @@ def test_a_relay_that_is_down_costs_no_more_than_the_plan_allows(tmp_path):
                 sent += sum(len(relay.recv(2000)) for _ in range(19))
             finally:
                 nebula.kill()
-    assert sent <= DIAL_BYTES + KEEPALIVE_BYTES * (1 + (time.monotonic() - began) / KEEPALIVE_S)
+    assert sent + 20 * 48 <= outage_bytes(time.monotonic() - began, 0.05, "north")  # with headers of IPv6 and UDP
+
+
+def test_the_plan_allows_for_a_relay_that_is_down_for_the_whole_run(tmp_path):
+    fleet = write_fleet(tmp_path, 4, "1 h", overlay={"relays": RELAYS[:1]})
+    assert skerry_json("plan", fleet)["overlay_bytes"] > 107 * 3600

@@ -17,6 +17,7 @@ from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.ops.salvage import plan_salvage
+from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.scales import fold
 from skerry.trainer.aligning.judging import judge
@@ -309,3 +310,16 @@ def test_a_salvage_keeps_whole_passes_and_pays_for_a_new_overlay(project):
     fleet = dataclasses.replace(fleet, link=link, overlay=SimpleNamespace(relays=["relay"]))
     plan = plan_salvage(fleet, project.out, "again", parse_start("in 1 h"), None, []).plan
     assert plan.align.visits and plan.link.packet_overhead_bytes == 92 and plan.link.overlay_bytes
+
+
+def test_a_poor_site_gives_up_only_its_own_share_of_gossips_bytes(project):
+    roster = project.folder / "sites.csv"
+    header, poor, *rows = roster.read_text().splitlines()
+    roster.write_text("\n".join([f"{header},budget", f"{poor},3 MB", *(f"{row},20 MB" for row in rows), ""]))
+    project.set(duration="1 h")
+    project.provision()
+    stuck = project.bundle("north").plan
+    assert gossip_bytes(stuck.gossip, 0) > stuck.sites[0].budget_bytes
+    salvage(project)
+    poor, usual, *_ = project.bundle("north").plan.sites
+    assert 1_000_000 < poor.budget_bytes <= 3_000_000 < usual.budget_bytes

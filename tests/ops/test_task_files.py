@@ -85,6 +85,15 @@ def test_provisioning_again_keeps_an_edit_that_was_made_in_a_bundle(project, tmp
     assert kept.read_text() == own.read_text() == "mine" and path.read_text() == provisioned
 
 
+def test_so_does_provisioning_over_a_bundle_that_records_no_digests(project):
+    project.provision()
+    path = project.site("north") / "bundle.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"other_files": {}, "checksum": None}))
+    (project.site("north") / "skerry.service").write_text("mine")
+    project.provision()
+    assert [file.read_text() for file in project.out.glob("*/*/unlisted/*/*")] == ["mine"]
+
+
 @pytest.mark.parametrize("marker", ["authority.json", "identity/key.pem"])
 def test_keys_above_the_task_keep_none_of_its_files_out(project, marker):
     (project.folder.parent / marker).parent.mkdir(exist_ok=True)

@@ -5,25 +5,13 @@ import pytest
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
-from simulator.network import Link
 from simulator.plans import HOUR_S, Setting
-from tests.simulator.telling import DAY_S, contributors, run_to, status, story
+from tests.simulator.telling import DAY_S, run_to, status, story
 from tests.simulator.test_running_low import SMALL, spend
 
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@known("restarts use up the bytes that the merge needs")
-def test_a_fleet_that_keeps_restarting_in_the_merge_finishes():
-    with story(6, **SMALL) as (fleet, trouble):
-        run_to(fleet, "frozen")
-        for _ in range(150):
-            for start in [trouble.crash(site) for site in range(6)]:
-                start()
-            fleet.run_for(5)
-        assert contributors(fleet)
 
 
 @known("each lost disk forfeits bytes, and a site without any cannot ask for the model")
@@ -70,29 +58,6 @@ def test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_by
         assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
 
 
-ALONE = pytest.param(4, marks=known("bytes that no quorum has recorded could pass the cap after a lost disk"))
-
-
-@pytest.mark.parametrize("server", [1, ALONE])
-def test_a_site_that_finished_without_a_quorum_serves_a_latecomer(server):
-    with simulate(Setting(6, linger_s=10 * DAY_S, passes=None).plan(), seed=1) as fleet:
-        trouble = Trouble(fleet)
-        fleet.run_for(10)
-        start_late, start_later = trouble.crash(4), trouble.crash(5)
-        run_to(fleet, "prepaid", site=0)
-        fleet.run_for(60)
-        for site in range(1, 4):
-            trouble.crash(site)
-        start_late()
-        run_to(fleet, "finished", site=4)
-        for site in (0, 4):
-            trouble.crash(site)
-        fleet.start(fleet.machines[server])
-        start_later()
-        fleet.run_for(DAY_S)
-        assert status(fleet, 5).model_digest
-
-
 @known("while no member of its cell hears it, only a site's own disk counts its calls", Broken)
 def test_a_site_that_keeps_restarting_while_cut_off_and_is_then_wiped_forgets_no_more_than_the_margin():
     with story(7, **SMALL) as (fleet, trouble):
@@ -103,24 +68,6 @@ def test_a_site_that_keeps_restarting_while_cut_off_and_is_then_wiped_forgets_no
         restart = trouble.crash(0, disk="empty")
         heal()
         restart()
-
-
-@known("no meter counts what a site receives")
-def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_its_bill(monkeypatch):
-    def counted(link, now_s, left_s, size_bytes, *, bulk, receive=Link.receive):
-        if link is fleet.machines[0].link:
-            received.append(size_bytes)
-        return receive(link, now_s, left_s, size_bytes, bulk=bulk)
-
-    received = []
-    monkeypatch.setattr(Link, "receive", counted)
-    with simulate(Setting(7, passes=None, budget_models=10, billing="both", linger_s=DAY_S).plan(), seed=1) as fleet:
-        trouble = Trouble(fleet)
-        run_to(fleet, "finished", site=0)
-        for _ in range(10):
-            trouble.crash(0, disk="empty")()
-            fleet.run_for(600)
-        assert sum(received) + fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].stated_budget_bytes
 
 
 @known("upkeep and repairs come out of aligning's bytes")

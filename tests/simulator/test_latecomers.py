@@ -179,3 +179,20 @@ def test_a_site_that_is_rolled_back_after_all_have_left_gets_the_result_from_one
             fleet.start(each)
             fleet.run_for(wait_s)
         assert fleet.run_until(lambda: len(fleet.events("finished", 0)) == 2, within_s=HOUR_S)
+
+
+@pytest.mark.parametrize("is_watched", [False, True])
+def test_after_whole_passes_the_poorest_neighbour_alone_gives_a_latecomer_both_files(is_watched):
+    whole = {"turns": "whole", "passes": None, "budget_models": 3.2, "steps": 8, "duration_s": 6 * HOUR_S}
+    with story(16, cell_size=8, linger_s=600, **whole) as (fleet, _):
+        for machine in fleet.machines * is_watched:
+            machine.incarnation.ask(
+                lambda site: site.account.record(fleet.plan.budget.observer_bytes, Purpose.OBSERVER)
+            )
+        assert fleet.run_until(lambda: len(fleet.events("exited")) == 16, within_s=DAY_S)
+        assert fleet.finals[0].manifest.corrections and (is_watched or not fleet.finals[0].manifest.cut_short)
+        peer = max(range(16), key=lambda site: fleet.network.sent_bytes[site].total())
+        late = fleet.machines[fleet.topology.neighbours(peer)[0]]
+        late.control_db, late.piece_db = late.control_db.as_of(-1), late.piece_db.as_of(-1)
+        fleet.start(fleet.machines[peer]), fleet.start(late)
+        assert fleet.run_until(lambda: len(fleet.events("finished", late.site)) == 2, within_s=HOUR_S)

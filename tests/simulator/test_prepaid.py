@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from simulator.faults import Trouble
@@ -9,7 +10,7 @@ from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
 from simulator.stand_ins import SizeOnlyCodec, StandInLearner
 from skerry.budget.meter import Purpose
-from tests.simulator.telling import DAY_S, run_to, story
+from tests.simulator.telling import DAY_S, run_to, status, story
 from tests.simulator.test_running_low import SMALL
 
 
@@ -55,3 +56,41 @@ def test_a_site_that_finishes_half_a_minute_after_its_cell_can_serve_the_result_
     with story(4, passes=None, linger_s=600, **SMALL) as (fleet, _):
         run_to(fleet, "exited", site=0)
         assert fleet.events("prepaid", 0)[-1].fields["bytes"] >= fleet.plan.budget.seal_bytes
+
+
+@pytest.mark.parametrize("server", [1, 4])
+def test_a_site_that_finished_without_a_quorum_serves_a_latecomer(server):
+    with simulate(Setting(6, linger_s=10 * DAY_S, passes=None).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        start_late, start_later = trouble.crash(4), trouble.crash(5)
+        run_to(fleet, "prepaid", site=0)
+        fleet.run_for(60)
+        for site in range(1, 4):
+            trouble.crash(site)
+        start_late()
+        run_to(fleet, "finished", site=4)
+        for site in (0, 4):
+            trouble.crash(site)
+        fleet.start(fleet.machines[server])
+        start_later()
+        fleet.run_for(DAY_S)
+        assert status(fleet, 5).model_digest
+
+
+def test_what_it_served_alone_is_counted_even_if_it_then_loses_its_disk():
+    with simulate(Setting(6, linger_s=10 * DAY_S, **SMALL).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(60)
+        start_late, start_later = trouble.crash(4), trouble.crash(5)
+        run_to(fleet, "prepaid", site=0)
+        starts = [trouble.crash(site) for site in range(1, 4)]
+        start_late()
+        run_to(fleet, "finished", site=4)
+        starts.append(trouble.crash(0))
+        start_later()
+        run_to(fleet, "finished", site=5)
+        for start in (trouble.crash(4, disk="empty"), *starts):
+            start()
+        fleet.run_for(HOUR_S)
+        assert status(fleet, 4).bytes_spent >= fleet.network.sent_bytes[4].total()

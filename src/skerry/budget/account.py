@@ -6,12 +6,12 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from skerry.budget.ledger import Ledger
-from skerry.budget.meter import OverBudget, Purpose
+from skerry.budget.meter import EARLIER_PURPOSES, OverBudget, Purpose
 from skerry.formats.events import Emit
 from skerry.storage.disk import Disk
 from skerry.waiting import Backoff, Signal, change, now, until
 
-KEY = "ledger"
+KEY, FORGOTTEN_KEY = "ledger", "forgotten"
 REVIEW_EVERY_BYTES = 1000  # most charges are for one acknowledgement, and whoever needs a mark asks for it
 
 
@@ -20,6 +20,7 @@ class Account:
         self.ledger = ledger
         self._control_db, self._emit = control_db, emit
         self.settled_at = 0.0  # see `Context.until_settled`
+        self.cannot_receive = False
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
         self._unreviewed_bytes = 0
@@ -29,12 +30,13 @@ class Account:
         self._moved = Signal()
 
     async def open(self) -> None:
-        (stored,) = await self._control_db.get([KEY])
+        stored, forgotten = await self._control_db.get([KEY, FORGOTTEN_KEY])
         if stored:
+            self.ledger.has_forgotten = msgspec.msgpack.decode(forgotten, type=bool | None) if forgotten else None
             self.ledger.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
 
     async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
-        needs_cell = bulk and purpose is not Purpose.EARLIER_RUN  # one site must be enough to serve that
+        needs_cell = bulk and purpose not in EARLIER_PURPOSES  # one site must be enough to serve those
         while self.ledger.affords(amount, purpose, bulk=bulk):
             if self.ledger.covers(amount, bulk=needs_cell):
                 return self.record(amount, purpose)
@@ -48,6 +50,12 @@ class Account:
             self._unreviewed_bytes = 0
             if self._next_reservation() or self._next_tranche():
                 self._due.fire()
+
+    def receive(self, amount: int, purpose: Purpose) -> bool:
+        """See `Ledger.receive`."""
+        is_counted = self.ledger.receive(amount, purpose)
+        self.cannot_receive = not is_counted if amount > 0 else self.cannot_receive
+        return is_counted
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return self.ledger.affords(amount, purpose, bulk=bulk) and not self.cannot_count()
@@ -102,8 +110,9 @@ class Account:
     async def keep_reserving(self, retries: Backoff) -> None:
         while await until(self._next_reservation, self._due):
             mark = self._next_reservation() or 0
+            entries = {KEY: (mark, dict(self.ledger.by_purpose())), FORGOTTEN_KEY: self.ledger.has_forgotten}
             try:
-                await self._control_db.put({KEY: msgspec.msgpack.encode((mark, dict(self.ledger.by_purpose())))})
+                await self._control_db.put({key: msgspec.msgpack.encode(value) for key, value in entries.items()})
             except OSError:
                 self._is_disk_failing = True
                 await retries.sleep()
@@ -120,7 +129,7 @@ class Account:
             self._asked_at = now()
             self._asked.fire()
             self.ledger.witnessed = await witness(lambda: self._next_tranche() or self.ledger.witnessed)
-            self._asked_at = None
+            self._asked_at, self.ledger.has_forgotten = None, bool(self.ledger.has_forgotten)
             self.report()
             self.review()
 

@@ -15,7 +15,7 @@ share.
 import math
 from collections import Counter
 
-from skerry.budget.meter import Purpose
+from skerry.budget.meter import EARLIER_PURPOSES, Purpose
 from skerry.formats.plan import BudgetPlan
 
 STRANGERS_SHARE = 0.01
@@ -23,12 +23,24 @@ UPKEEP_SHARE = 0.06  # of aligning's bytes, which can shrink, may pay for upkeep
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
 FORFEIT_SHARE = 0.2  # of what is left for a stage of the merge: the most that one restart in it may forfeit
 RESULT_SHARE = 0.25  # of the commit's bytes: over one download of the average, which a finished site keeps for `fetch`
-_RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, Purpose.EARLIER_RUN, Purpose.OBSERVER, Purpose.STRANGERS}
+_PULLED = Purpose.STORE, Purpose.SUM, Purpose.SPREAD, Purpose.SEAL
+_RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, *EARLIER_PURPOSES, Purpose.OBSERVER, Purpose.STRANGERS}
 
 
 class Ledger:
-    def __init__(self, plan: BudgetPlan, budget_bytes: int, lead_bytes: float = math.inf) -> None:
-        """`lead_bytes` is what the site can send while it waits for its next tranche."""
+    def __init__(
+        self,
+        plan: BudgetPlan,
+        budget_bytes: int,
+        lead_bytes: float = math.inf,
+        *,
+        bills_both: bool = False,
+        visits: bool = False,
+    ) -> None:
+        """`lead_bytes` is what the site can send while it waits for its next tranche.
+
+        With `visits`, aligning leaves the observer's whole allowance, used or not, as a part of a latecomer's download.
+        """
         self._plan, self._lead_bytes = plan.scaled(budget_bytes), lead_bytes
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.untouched_bytes
@@ -42,8 +54,11 @@ class Ledger:
         self._forgiven_bytes = 0  # that the observer had beyond its allowance, before the newest file
         self._is_downloading = False  # the observer has asked for that file
         self.spent = self.reserved = self.witnessed = 0
+        self.has_forgotten: bool | None = None  # ever, on this disk. None until the cell has recorded a tranche
         self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
+        self._bills_both, self._visits = bills_both, visits
+        self._received_bytes = self._surcharge_bytes = 0  # see `receive`
         self.this_incarnation: Counter[Purpose] = Counter()
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
@@ -64,6 +79,7 @@ class Ledger:
             self.spent = witnessed + max(0, self.spent - known)
             self._inherited = witnessed
         if has_forgotten:
+            self.has_forgotten = True
             self.spent += max(0, min(self._overshoot_bytes, self._bulk_limit - self.spent))
         self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
         return has_forgotten
@@ -71,6 +87,25 @@ class Ledger:
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
         self.this_incarnation[purpose] += amount
+        if self._surcharge_bytes:
+            self.receive(0, purpose)
+
+    def receive(self, amount: int, purpose: Purpose) -> bool:
+        """Count pieces that are to be pulled, or take back those that never came. False if the bill has no room.
+
+        Where both ways are billed, the budget is half of the bill, since the plan has a site send as much as it gets.
+        After a restart it may get the same pieces again. So half of what it gets beyond what it sends is charged.
+        """
+        if not self._bills_both or purpose not in _PULLED:
+            return True
+        unmatched_bytes = self._received_bytes + amount - sum(self.this_incarnation[each] for each in _PULLED)
+        more_bytes = self.is_inherited * max(0, unmatched_bytes // 2) - self._surcharge_bytes
+        if amount > 0 and more_bytes > max(0, self.bulk_room):
+            return False
+        self._received_bytes += amount
+        self._surcharge_bytes += more_bytes
+        self.spent += more_bytes
+        return True
 
     def by_purpose(self) -> Counter[Purpose]:
         """The bytes of all incarnations that the disk remembers, without what they forfeited."""
@@ -107,8 +142,14 @@ class Ledger:
     @property
     def align_room(self) -> int:
         """What the site can spend without touching the seal's bytes, the observer's, or those of a commit to come."""
-        room = self.bulk_room - self.seal_bytes - max(0, self._unused(Purpose.OBSERVER))
+        kept_bytes = self._plan.observer_bytes if self._visits and self._aligning else self._unused(Purpose.OBSERVER)
+        room = self.bulk_room - self.seal_bytes - max(0, kept_bytes)
         return room + (self._plan.released_bytes or 0) if self._aligning else room - self._plan.merge_bytes
+
+    @property
+    def is_short(self) -> bool:
+        """Whether half of aligning's bytes are gone, or all that is not the commit's."""
+        return self.align_room < self._plan.align_bytes // 2
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
@@ -164,6 +205,10 @@ class Ledger:
     def prepay(self, amount: int) -> None:
         self.spent += amount
         self.prepaid += amount
+
+    def vouch(self) -> None:
+        """Take all that is spent as recorded, though only the site's own disk has it. See `budget.prepaid`."""
+        self._inherited = max(self._inherited, self.spent)
 
     def next_draw(self, waiting_bytes: int, *, is_alone: bool) -> int:
         """How many prepaid bytes to draw now. A site that is not alone draws only when it has nothing else."""
@@ -227,9 +272,12 @@ class Ledger:
                 return self.align_room - self._plan.align_bytes + lent_bytes
             case Purpose.PASSES | Purpose.HANDOVER:
                 return self.align_room
-            case Purpose.EARLIER_RUN if bulk and self._finished:  # one download of this run's result comes first
-                return bulk_room - self._download_bytes
-            case Purpose.EARLIER_RUN:
+            case Purpose.EARLIER_RUN | Purpose.EARLIER_OBSERVER if bulk and self._finished:
+                return bulk_room - self._download_bytes  # one download of this run's result comes first
+            case Purpose.EARLIER_OBSERVER if bulk:  # only its first download may take aligning's bytes
+                gossip_bytes = 0 if self._merging else self._room(Purpose.GOSSIP, bulk)
+                return min(self.align_room, max(gossip_bytes, self._download_bytes - self.by_purpose()[purpose]))
+            case Purpose.EARLIER_RUN | Purpose.EARLIER_OBSERVER:
                 return self.align_room if bulk else bulk_room
             case Purpose.OBSERVER if self._finished and not bulk:  # passing the result on may have taken its share
                 return max(bulk_room, min(self._unused(purpose), bulk_room + self._plan.last_reserve_bytes // 2))

@@ -20,9 +20,11 @@ class Purpose(IntEnum):
     EARLIER_RUN = 10  # its result, for a site that has yet to finish it
     HANDOVER = 11  # aligning: the model, from one turn to the next
     SEAL = 12
+    EARLIER_OBSERVER = 13  # an earlier run's result, for `fetch`
 
 
 COMMIT_PURPOSES = (Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)
+EARLIER_PURPOSES = (Purpose.EARLIER_RUN, Purpose.EARLIER_OBSERVER)
 MERGE_PURPOSES = (*COMMIT_PURPOSES, Purpose.PREVIEW, Purpose.PASSES, Purpose.HANDOVER, Purpose.SEAL)
 
 

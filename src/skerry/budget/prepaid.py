@@ -4,6 +4,9 @@ While its cell is still there, the site has the cell record some of what is left
 unused is on the site's own disk alone. The site draws on it only when no tranche comes, or when nothing else is left.
 An empty disk forfeits it. A disk that is rolled back forgets what was drawn since, which no design can avoid: alone,
 a site cannot tell an old disk from a sound one.
+
+A site that finishes without its cell prepays one download on the word of its disk, if that has never forgotten
+anything and there is ample room. So that happens once at most, and a later disk that finds such room gives one up.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from skerry.waiting import Backoff
 
 KEY = "prepaid"
 OWN_PART = 32  # of what is left, which is never prepaid. The bytes that aligning leaves are a download and about 4%
+AMPLE_DOWNLOADS, KEPT_DOWNLOADS = 3.0, 1.5
 
 
 class Prepaid:
@@ -39,19 +43,37 @@ class Prepaid:
         ledger.finish()  # it has those bytes to draw on, even if its pieces have since gone bad
         self._paid.set()
 
-    async def pay(self, download_bytes: int, own_bytes: int) -> None:
+    async def pay(self, download_bytes: int, own_bytes: int, *, is_alone: bool) -> None:
         """Prepay half of what is left, or more if that makes one download, but not what the site may need itself.
 
         A lost disk forfeits it all. So would a crash, were it not on disk before the cell records it.
         """
         account, ledger = self._account, self._account.ledger
+        is_ample = ledger.bulk_room >= AMPLE_DOWNLOADS * download_bytes
+        if is_alone and is_ample and not self._paid.is_set() and ledger.has_forgotten is False:
+            return await self._pay_alone(download_bytes)
         await account.first_tranche(None)
+        if ledger.has_forgotten and not self._paid.is_set():
+            ledger.spent += max(0, min(download_bytes, ledger.bulk_room - round(KEPT_DOWNLOADS * download_bytes)))
         with suppress(OSError):  # a restart then forfeits it
             room = ledger.bulk_room
             amount = max(room // 4, min(max(room // 2, download_bytes), room - max(own_bytes, room // OWN_PART)))
             if amount > 0 and not self._paid.is_set():
                 ledger.prepay(amount)
                 await self._write((amount, ledger.spent))
+        self._paid.set()
+
+    async def _pay_alone(self, download_bytes: int) -> None:
+        account, ledger = self._account, self._account.ledger
+        ledger.has_forgotten = True  # so that this disk does not do it again either
+        ledger.prepay(download_bytes)
+        account.review()
+        await account.until_reserved(ledger.spent - 1)
+        ledger.vouch()
+        with suppress(OSError):  # a restart then forfeits it
+            await self._write(ledger.prepaid)
+        self._emit("prepaid", bytes=ledger.prepaid)
+        self._is_recorded = True
         self._paid.set()
 
     async def top_up(self, download_bytes: int, patience_s: float) -> None:

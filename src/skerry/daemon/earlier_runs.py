@@ -21,6 +21,7 @@ from skerry.fleet.bundle import FINAL_FILE, STATUS_FILE
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, read_owners
 from skerry.formats import messages as m
 from skerry.formats.chunks import CHUNKS_PREFIX
+from skerry.formats.plan import OBSERVER
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX, piece_key
 from skerry.merge.pieces.resume import shorten
 from skerry.net.transport import Handler, Parcel
@@ -43,7 +44,7 @@ def earlier_handlers(bundle_path: Path, site: str) -> dict[str, Handler]:
     return handlers
 
 
-async def _receive(piece_db: Path, stamp: str, status_path: Path, _: int, payload: bytes) -> Parcel:
+async def _receive(piece_db: Path, stamp: str, status_path: Path, peer: int, payload: bytes) -> Parcel:
     answer: object = None
     bulk = False
     match request := decode_request(payload):
@@ -62,7 +63,8 @@ async def _receive(piece_db: Path, stamp: str, status_path: Path, _: int, payloa
             is_result = is_bulk or request.series in (DECISIONS, SEAL)
             pieces = await asyncio.to_thread(_read, piece_db, stamp, request) if is_result else {}
             answer, bulk = m.Pieces(pieces, False, FINISHED), is_bulk and bool(pieces)
-    return Parcel(msgspec.msgpack.encode(answer), Purpose.EARLIER_RUN, bulk, m.Urgency.RESTORING)
+    purpose = Purpose.EARLIER_OBSERVER if peer == OBSERVER and bulk else Purpose.EARLIER_RUN
+    return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.Urgency.RESTORING)
 
 
 def _read(piece_db: Path, stamp: str, request: m.Pull) -> dict[int, bytes]:

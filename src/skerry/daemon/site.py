@@ -8,6 +8,7 @@ from skerry.budget.account import Account
 from skerry.budget.ledger import Ledger
 from skerry.budget.meter import Purpose
 from skerry.budget.prepaid import Prepaid
+from skerry.budget.restarts import PAUSE, Restarts
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.finish_order import FinishOrder
@@ -34,6 +35,7 @@ CRAWLING_SHARE = (
 ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its calls
 OWN_MARGINS = 16  # what a site keeps for its own restarts, unless a neighbour is late. A lost disk takes up to three
 
+SPENT = "a new run, as its budget is spent"
 NO_MODEL = "every site was excluded, so there is no model; each site's log says why"
 
 
@@ -42,9 +44,9 @@ class Site:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
         lead_bytes = plan.sites[index].up_bytes_s * (2 * plan.link.round_trip_s + TRANCHE_DELAY_S)
-        self.account = Account(
-            Ledger(plan.budget, plan.sites[index].budget_bytes, lead_bytes), host.control_db, host.emit
-        )
+        bills_both, visits = plan.link.billing == "both", bool(plan.align and plan.align.visits)
+        ledger = Ledger(plan.budget, plan.sites[index].budget_bytes, lead_bytes, bills_both=bills_both, visits=visits)
+        self.account = Account(ledger, host.control_db, host.emit)
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
         )
@@ -66,6 +68,7 @@ class Site:
         )
         self._commit = self._merge.commit
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
+        self._restarts = Restarts(plan, index, host.control_db, host.wall_clock, host.emit)
         self._linger = Linger(self._context, host.control_db)
         self._router = Router(self._context, self._voter, self._member, self._merge, self.order)
         self.align = self._merge.align
@@ -81,6 +84,7 @@ class Site:
         await asyncio.gather(self._merge.open(), self._prepaid.open())
         self._host.emit("started")
         try:
+            await self._restarts.pause(self.account.ledger)
             self._tasks.spawn(self.account.keep_reserving(self._context.disk_backoff(0.25)))
             await self._host.transport.start(self.account, self._router.receive)
             await race(self._live(), self._tasks.failure())
@@ -156,7 +160,9 @@ class Site:
             await until(lambda: peers.is_cell_leaving, peers.changed, timeout_s=plan.merge.grace_s)
         download_bytes = self._download_bytes
         is_needed = not all(peer in peers.averaged and peers.is_up(peer) for peer in neighbours)
-        await self._prepaid.pay(download_bytes, 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes)
+        own_bytes = 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes
+        is_alone = not (self.caught_up.is_set() and self._context.reaches_quorum())
+        await self._prepaid.pay(download_bytes, own_bytes, is_alone=is_alone)
         if not is_needed:  # as far as it knows: a neighbour may have died unnoticed since the average
             patience_s = self._context.patience_s
             all_have_it = await until(lambda: neighbours.issubset(peers.sealed), peers.changed, timeout_s=patience_s)
@@ -224,12 +230,16 @@ class Site:
         return "training" if self.clock.elapsed_s() >= 0 else "waiting_for_start"
 
     def _waiting(self) -> tuple[Waiting, ...]:
+        if self._restarts.is_pausing:
+            return (Waiting(PAUSE, ()),)
         if self.peers.standing.sealed:
             return self._linger.waiting()
         if self.account.cannot_count():
             return (Waiting("its own disk, to count what it sends", ()),)
+        if self.account.cannot_receive:
+            return (Waiting(SPENT, ()),)
         if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
-                return (Waiting("a new run, as its budget is spent", ()),)
+                return (Waiting(SPENT, ()),)
             return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)
         return tuple(self._merge.waiting()) if self._commit.begun.is_set() else ()

@@ -16,6 +16,11 @@ _OBSERVER_PLACE, _FIRST_SITE_PLACE = 9, 10
 _LONGEST_PREFIX = 19  # has room for the largest fleet
 
 
+def retry_ms(round_trip_s: float) -> int:
+    """Between the first tries of a handshake. Nebula's 100 ms would repeat each many times."""
+    return max(100, round(500 * round_trip_s))
+
+
 def _parse_network(text: str) -> IPv4Network:
     network = IPv4Network(text.strip())
     if network.prefixlen > _LONGEST_PREFIX:

@@ -34,7 +34,7 @@ def purpose_of(request: Pull) -> Purpose:
 
 @dataclass
 class _Download:
-    upstream: list[int]  # this site's column, from the cell before it back to one that holds the list
+    upstreams: list[list[int]]  # that pieces take in turn: each leads from the site before this one back to a holder
     helpers: list[int]
     others: Callable[[], Iterable[int]]
     siblings: int = 1  # that share the first source's uplink, with this site
@@ -42,15 +42,18 @@ class _Download:
     batch: int = 1
     is_lagging: bool = False
 
+    def upstream(self, piece: int) -> list[int]:
+        return self.upstreams[piece % len(self.upstreams)]
+
     def route(self, piece: int, _: bool) -> Iterator[int]:
         helpers = rotated(self.helpers, piece // self.batch)
         yield from helpers[:1] if self.is_lagging else ()
-        yield from (*self.upstream[:1], *helpers, *self.upstream[1:])
+        yield from (*self.upstream(piece)[:1], *helpers, *self.upstream(piece)[1:])
         yield from self.others()
 
     def is_coming(self, piece: int) -> bool:
         """Only from upstream, so that sites never wait for each other in a circle."""
-        return next(filter(self.fetcher.can_use, self.route(piece, False)), None) in self.upstream
+        return next(filter(self.fetcher.can_use, self.route(piece, False)), None) in self.upstream(piece)
 
 
 class Chunks:
@@ -103,7 +106,8 @@ class Chunks:
         """Waits for as long as it takes. `holders` are the cells that made the list, and `takers` those that want it
         now, by default all. `also` gives more sites to try. It needs no quorum.
 
-        Members of the holders may lack a few chunks too. Those come from the `maker`, down a binary tree.
+        Members of the holders may lack a few chunks too. Those come from the `maker`, down two binary trees. The
+        inner members of one are the leaves of the other, so that none sends the list more than once in its cell.
         """
         series = chunks_series(name)
         while (chunks := await self.read(name)) is None:
@@ -167,15 +171,15 @@ class Chunks:
         chain = [*holders, *(cell for cell in takers or range(len(cells)) if cell not in holders)]
         place = chain.index(own) if own in chain else len(chain)
         before = chain[place % len(holders) : place : len(holders)][::-1] if holders else []
-        upstream = [cells[cell][seat] for cell in before if seat < len(cells[cell])]
+        upstreams = [[cells[cell][seat] for cell in before if seat < len(cells[cell])]]
         siblings = 1
         if maker is not None and own in (*holders, context.topology.cell_of(maker)):
-            upstream, siblings = _towards(context.topology, context.me, maker), 2
+            upstreams, siblings = [_towards(context.topology, context.me, maker, order) for order in (1, -1)], 2
         fellows = rotated(context.members, seat)[1:]
         column = [site for site in context.topology.neighbours(context.me) if site not in context.members]
         makers = [site for cell in holders[:1] if cell != own for site in rotated(cells[cell], seat)[:HELPERS]]
         rest = *fellows[HELPERS:], *column, *makers
-        return _Download(upstream, fellows[:HELPERS], lambda: (*also(), *rest), siblings)
+        return _Download(upstreams, fellows[:HELPERS], lambda: (*also(), *rest), siblings)
 
     async def _download(self, name: bytes, purpose: Purpose, download: _Download) -> None:
         """Whatever does not match its digest is thrown away."""
@@ -214,7 +218,7 @@ class Chunks:
     async def _watch_pace(self, name: bytes, download: _Download, batch_s: float) -> None:
         """Runs until cancelled. Each cell upstream delays the first batch by one batch and a round trip."""
         hop_s = batch_s + self._context.plan.link.round_trip_s
-        await asyncio.sleep((1 + len(download.upstream)) * hop_s)
+        await asyncio.sleep((1 + max(map(len, download.upstreams))) * hop_s)
         while not download.is_lagging:
             before = self.missing(name) or 0
             await asyncio.sleep(LAGGING * 3 * batch_s)
@@ -223,11 +227,11 @@ class Chunks:
         await asyncio.Future()
 
 
-def _towards(topology: Topology, site: int, maker: int) -> list[int]:
+def _towards(topology: Topology, site: int, maker: int, order: int) -> list[int]:
     """The site's counterpart in the maker's cell, and that one's ancestors in a binary tree under the maker."""
     members = topology.members(maker)
-    heap = rotated(members, topology.seat_of(maker))
+    heap = [maker, *rotated(members, topology.seat_of(maker))[1:][::order]]
     path = [place := heap.index(members[topology.seat_of(site) % len(members)])]
     while place:
-        path.append(place := (place - 1) // 2)
+        path.append(place := place // 2)
     return [heap[place] for place in path if heap[place] != site]

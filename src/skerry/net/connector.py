@@ -217,7 +217,7 @@ class Connector:
         stream.proven = True
         self._proofs[peer] += info.process is not None  # a visitor takes no calls
         self._proved.fire()
-        self._redials.note_connected(peer, time.monotonic())
+        self._redials.note_connected(peer, time.monotonic(), is_visitor=info.process is None)
         if not info.earlier_plan:
             self._refused.pop(self._handshakes.name_of(peer), None)
         self._adopt(stream, peer, info)

@@ -12,12 +12,15 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.formats.plan import Plan
+from skerry.net.packets import HANDSHAKE_BYTES
 
 LEAST_RETRY_BYTES = 30_000
 HANDSHAKE_ROUND_TRIPS = 3
 LEAST_HANDSHAKE_S, HANDSHAKE_PATIENCES = 60, 8
 MARGIN = 3  # times a measured delay. A handler that waits for a share of its own patience must stay below one over this
 HALF_LIFE = 8  # of a measured delay, in multiples of itself
+RESETS_SHARE = 0.06  # of the merge's bytes
+RESETS_GROWTH, LASTING = 4.0, 4  # a connection that lasts for so many pauses, or patiences, ends the pauses
 SLOW_PEERS_SHARE = 0.25  # if more of the peers than this are slow, the others are taken to be as well
 
 
@@ -91,6 +94,37 @@ def retry_bytes(plan: Plan) -> int:
     return max(LEAST_RETRY_BYTES, plan.budget.margin_bytes)
 
 
+class Resets:
+    """Limits the bytes of handshakes whose connections broke at once. Past a share, each lengthens a pause."""
+
+    def __init__(self, plan: Plan) -> None:
+        allowed_bytes = max(retry_bytes(plan), RESETS_SHARE * (plan.budget.merge_bytes + plan.budget.align_bytes))
+        self._left = allowed_bytes / HANDSHAKE_BYTES
+        self._patience_s = plan.link.patience_s
+        self._made_s: dict[int, float] = {}  # each connection that is not known to be broken
+        self._pause_s: dict[int, float] = {}
+        self._next_s: dict[int, float] = {}
+
+    def may_dial(self, peer: int, now_s: float) -> bool:
+        """Whoever asks has lost the connection."""
+        self._note_broken(peer, now_s)
+        return now_s >= self._next_s.get(peer, -math.inf)
+
+    def note_connected(self, peer: int, now_s: float) -> None:
+        self._note_broken(peer, now_s)
+        self._made_s[peer] = now_s
+
+    def _note_broken(self, peer: int, now_s: float) -> None:
+        if peer not in self._made_s:
+            return
+        pause_s = self._pause_s.pop(peer, self._patience_s / RESETS_GROWTH)
+        if now_s - self._made_s.pop(peer) < LASTING * max(self._patience_s, pause_s):
+            self._left -= 1
+            if self._left < 0:
+                self._pause_s[peer] = RESETS_GROWTH * pause_s
+                self._next_s[peer] = now_s + self._pause_s[peer]
+
+
 class Redials:
     """Limits the bytes of dials that were in vain.
 
@@ -104,14 +138,17 @@ class Redials:
         self._overdrafts: Counter[int] = Counter()
         self._next_s: dict[int, float] = {}
         self._connected_s: dict[int, float] = {}  # since when no dial has failed
+        self._resets = Resets(plan)
 
     def may_dial(self, peer: int, now_s: float) -> bool:
-        return now_s >= self._next_s.get(peer, -math.inf)
+        return self._resets.may_dial(peer, now_s) and now_s >= self._next_s.get(peer, -math.inf)
 
-    def note_connected(self, peer: int, now_s: float) -> None:
+    def note_connected(self, peer: int, now_s: float, *, is_visitor: bool = False) -> None:
         if peer in self._next_s:  # what kept it away may have kept the others away
             self._next_s.clear()
         self._connected_s.setdefault(peer, now_s)
+        if not is_visitor:
+            self._resets.note_connected(peer, now_s)
 
     def note_in_vain(self, peer: int, cost_bytes: int, now_s: float) -> None:
         lasted_s = now_s - self._connected_s.pop(peer, now_s)

@@ -246,12 +246,10 @@ class TcpTransport:
             stuck.close("the path drops full packets")
 
     def _adopt(self, stream: Stream, peer: int, info: PeerInfo) -> None:
-        peer = _LATECOMER if info.earlier_plan else peer
-        settings = (
-            replace(self._settings, handler=self._earlier_runs[info.earlier_plan])
-            if info.earlier_plan
-            else self._settings
-        )
+        settings = self._settings
+        if info.earlier_plan:
+            answer, index_then = self._earlier_runs[info.earlier_plan], peer
+            peer, settings = _LATECOMER, replace(settings, handler=lambda _, request: answer(index_then, request))
         fresh = Connection(stream, peer, self._handshakes.name_of(peer), info, settings)
         for older in self._connections.setdefault(peer, []):
             if fresh.process is None or older.process is None:

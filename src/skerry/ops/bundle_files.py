@@ -13,6 +13,8 @@ from skerry.fleet.task_folder import content_digest, set_aside, unlisted
 from skerry.formats.documents import read_json
 from skerry.storage.files import remove, replacing
 
+_UNRECORDED = {"alerts.yml": "0fcf2654b25be8e6240058e849b197ae"}  # as 0.8.0 wrote it
+
 
 class Written(Struct):
     """What the last `Settings` in a folder say of its files."""
@@ -35,11 +37,11 @@ def write_files(folder: Path, before: Written, task: Mapping[str, bytes], others
         if part.is_symlink() or part.is_file():
             set_aside([part], folder, aside)
     _replace(inner, list(unlisted(inner, task)), before.task_files or {}, task, aside)
-    _replace(folder, [], before.other_files, others, aside if before.other_files else None)  # none up to 0.8.0
+    _replace(folder, [], before.other_files or _UNRECORDED, others, aside)
 
 
 def _replace(
-    folder: Path, strays: list[Path], before: Mapping[str, str], files: Mapping[str, bytes], aside: Path | None
+    folder: Path, strays: list[Path], before: Mapping[str, str], files: Mapping[str, bytes], aside: Path
 ) -> None:
     def is_ours(path: Path) -> bool:
         name = str(path.relative_to(folder))
@@ -52,8 +54,7 @@ def _replace(
         return (content := path.read_bytes()) == files.get(name) or content_digest(content) == before.get(name)
 
     taken = [path for name in files if (path := folder / name).exists() or path.is_symlink()]
-    if aside:
-        set_aside([path for path in (*strays, *taken) if not is_ours(path)], folder, aside)
+    set_aside([path for path in (*strays, *taken) if not is_ours(path)], folder, aside)
     for path in (*strays, *filter(Path.is_dir, taken)):
         if path.exists() and is_ours(path):  # a logger may have made its folder again
             remove(path)

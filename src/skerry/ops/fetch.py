@@ -100,11 +100,14 @@ async def fetch(
                 with _downloading(observer, out, progress) as downloader:
                     manifest = await _fetch_model(bundle, out, fresh, downloader)
             except _CutOff as where:
+                pause_s = 2 ** stops[str(where)] * plan.link.patience_s
                 stops[str(where)] += 1
-                if not wait or stops[str(where)] == TRIES_FROM_ONE_PLACE:
+                may_return = unreachable and pause_s < plan.merge.linger_s  # and serve it, or make up a quorum
+                if not wait or (stops[str(where)] >= TRIES_FROM_ONE_PLACE and not may_return):
                     raise
-                say("The download was cut off. Trying again.")
-                await asyncio.sleep(stops[str(where)] * plan.link.patience_s)
+                silent = f" No answer from {list_names(list(unreachable))}." if unreachable else ""
+                say(f"The download was cut off.{silent} Trying again in {format_duration(pause_s)}.")
+                await asyncio.sleep(pause_s)
         with _downloading(observer, out, progress) as downloader:
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
         if wait:  # last, since the sites that serve the model may leave meanwhile

@@ -15,7 +15,7 @@ import msgspec
 from blake3 import blake3
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.overlay import KEEPALIVE_S, SITE_PORT, OverlayTable
+from skerry.fleet.overlay import KEEPALIVE_S, SITE_PORT, OverlayTable, retry_ms
 from skerry.fleet.units import format_address
 from skerry.formats.documents import read_json
 from skerry.storage.files import write_atomically
@@ -105,7 +105,7 @@ class Overlay:
         Any other key that it made is retired, as is one for another member's address.
         """
         self._table, self._folder, self._generations = table, folder, generations
-        self._retry_ms = max(100, round(500 * round_trip_s))  # Nebula's 100 ms would repeat each handshake many times
+        self._retry_ms = retry_ms(round_trip_s)
         folder.mkdir(mode=0o700, exist_ok=True)
         if not (folder / "ca.crt").exists():
             self._run("ca", "-name", "skerry", "-duration", _LIFETIME)

@@ -135,7 +135,9 @@ def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | Non
     if budget:
         return [tuple(replace(site, budget_bytes=budget.to_bytes(stuck.layout.model_bytes)) for site in sites)]
     gossiped_bytes = gossip_bytes(stuck.gossip, stuck.link.packet_overhead_bytes)
-    return [tuple(replace(site, budget_bytes=site.budget_bytes - gossiped_bytes) for site in sites), sites]
+    own_bytes = {site.name: int(stuck.budget.share(site.budget_bytes) * gossiped_bytes) for site in stuck.sites}
+    cheaper = (replace(site, budget_bytes=site.budget_bytes - own_bytes.get(site.name, 0)) for site in sites)
+    return [tuple(cheaper), sites]
 
 
 def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:

@@ -15,7 +15,6 @@ from skerry.formats.layout import Layout
 from skerry.formats.plan import AlignSchedule, SitePlan
 from skerry.formats.visits import last_cells
 from skerry.merge.align.course import LEAST_TURN_PASSES
-from skerry.merge.chunks import HELPERS
 from skerry.merge.visits.course import MOST_SHARE
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
@@ -126,12 +125,14 @@ def work_s(layout: Layout) -> float:
     return PASS_WORK_S + PASS_WORK_S_A_VALUE * layout.size
 
 
-def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, most_s: float) -> AlignSchedule | None:
+def schedule_align(
+    request: PlanRequest, costs: Costs, allowance_bytes: int, most_s: float, observer_bytes: int = 0
+) -> AlignSchedule | None:
     """The best turns that fit the time, or else as many passes of all sites as do. None if too few fit."""
     split = request.split
     align = AlignCosts.of(request.layout, request.sites, costs, request.correction_bits)
     if request.turns == "whole":
-        return _schedule_visits(request, align, allowance_bytes, most_s)
+        return _schedule_visits(request, align, allowance_bytes, most_s, observer_bytes)
     plenty = math.sqrt(max(1.0, allowance_bytes / (split.usual_models * request.layout.model_bytes)))
     planner = _Planner(request, align, allowance_bytes, most_s)
     most_passes = min(MOST_PASSES, request.most_passes or MOST_PASSES)
@@ -155,14 +156,15 @@ def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, mos
 
 
 def _schedule_visits(
-    request: PlanRequest, align: AlignCosts, allowance_bytes: int, most_s: float
+    request: PlanRequest, align: AlignCosts, allowance_bytes: int, most_s: float, observer_bytes: int
 ) -> AlignSchedule | None:
     """One member turns the last states into the correction, which every site then passes on once for the seal.
 
-    That takes what the seal's reserve had for a latecomer. So sites keep enough for a few to serve one together.
+    That takes what the seal's reserve had for a latecomer. So each site keeps as much again. The observer's allowance
+    is a part of that, and what the observer uses of it comes out of the visits: see `Ledger.align_room`.
     """
     costs, own_s, result_bytes = align.costs, work_s(align.layout), align.transfer_bytes(align.final_bytes)
-    closing_bytes = result_bytes // min(HELPERS, max(1, costs.neighbours // 4))
+    closing_bytes = max(0, result_bytes - observer_bytes)
     kept_bytes = closing_bytes + align.sharing_bytes
     handover_s = align.transfer_s(align.final_bytes, HANDOVER_ROUND_TRIPS)
     seal_s = 2 * handover_s + align.transfer_s(0, SEAL_ROUND_TRIPS + costs.cells)

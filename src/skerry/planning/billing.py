@@ -8,7 +8,7 @@ import math
 
 import msgspec
 
-from skerry.fleet.overlay import KEEPALIVE_S
+from skerry.fleet.overlay import KEEPALIVE_S, retry_ms
 from skerry.formats.plan import Plan
 from skerry.planning.gossip import MESSAGE_BYTES
 from skerry.planning.request import PlanRequest
@@ -17,14 +17,24 @@ from skerry.planning.request import PlanRequest
 KEEPALIVE_BYTES = 160  # 135 B over IPv4
 DIAL_BYTES = 3000  # a tunnel's handshake on a long link, or one try at a site that is gone
 FEWEST_DIALS = 4
+TRIES, TRY_BYTES = 10, 280  # of one dial to a relay that is down, over IPv6. Each has the site's name besides
+
+
+def outage_bytes(duration_s: float, round_trip_s: float, name: str) -> int:
+    """Each pause between tries is one step longer. A dial that has failed begins again with the next keepalive."""
+    dial_s = TRIES * (TRIES + 1) / 2 * retry_ms(round_trip_s) / 1000
+    dials = 1 + duration_s // (KEEPALIVE_S * math.ceil(dial_s / KEEPALIVE_S))
+    return int(dials * TRIES * (TRY_BYTES + len(name.encode())))
 
 
 def overlay_bytes(request: PlanRequest) -> int:
-    """Allows for each neighbour to be gone for the whole run, and to be tried at doubling intervals."""
+    """Allows for the relay and each neighbour to be gone for the whole run. Those are tried at doubling intervals."""
     neighbours = max(map(len, request.cells)) + len(request.cells) - 2
     dials = FEWEST_DIALS + math.log2(1 + request.duration_s / KEEPALIVE_S)
     keepalives = 1 + request.duration_s / KEEPALIVE_S
-    return math.ceil(request.relays * (keepalives * KEEPALIVE_BYTES + neighbours * dials * DIAL_BYTES))
+    longest = max((site.name for site in request.sites), key=len) if request.relays else ""
+    relay_bytes = max(keepalives * KEEPALIVE_BYTES, outage_bytes(request.duration_s, request.round_trip_s, longest))
+    return math.ceil(request.relays * (relay_bytes + neighbours * dials * DIAL_BYTES))
 
 
 def sendable_bytes(request: PlanRequest, budget_bytes: int) -> int:

@@ -12,7 +12,7 @@ from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
 from skerry.formats.plan import SitePlan
 from skerry.formats.series import DECISION_BYTES
-from skerry.net.packets import SEGMENT_BYTES, Packets
+from skerry.net.packets import HANDSHAKE_BYTES, HANDSHAKE_PACKETS, SEGMENT_BYTES, Packets
 from skerry.tensors.sizes import Sizes
 
 SLOW_LINK_BYTES_S = 125_000  # below this, segments come so far apart that each draws its own acknowledgement
@@ -21,7 +21,6 @@ RESENDS = 10  # of one packet on each socket, by the kernel of a site that is pa
 CONTROL_PACKET_BYTES = 150
 TLS_SHARE = 0.005
 CALL_BYTES, CALL_PACKETS = 420, 3  # a small request and its answer
-HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
 CALLS_A_MEMBER = 3  # to ask after it, decide and learn
 REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
 LAST_HOLDER_CONTRIBUTIONS = KEEPERS + 1.5  # its group's four, and what it sends before it knows that it is alone

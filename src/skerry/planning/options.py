@@ -113,7 +113,8 @@ class Options:
         commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
         slack_bytes = budget.merge_bytes - sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
         align_s = self._align_s(closing_s, window_s) if aligning and left_bytes > 0 else 0.0
-        gossip, align = self._share(left_bytes, slack_bytes, commit_bytes - upkeep_bytes, commit_s, align_s)
+        lead_bytes = commit_bytes - upkeep_bytes
+        gossip, align = self._share(left_bytes, slack_bytes, lead_bytes, budget.observer_bytes, commit_s, align_s)
         align_bytes = max(0, align.allowance_bytes - slack_bytes) if align else 0
         cutoff_s = commit_s - (align.duration_s if align else 0)
         spare_bytes = left_bytes - align_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
@@ -165,7 +166,7 @@ class Options:
         return min(usual_s if asked_s is None else asked_s, (1 - LEAST_TRAINING_SHARE) * duration_s - closing_s)
 
     def _share(
-        self, left_bytes: int, slack_bytes: int, lead_bytes: int, commit_s: float, align_s: float
+        self, left_bytes: int, slack_bytes: int, lead_bytes: int, observer_bytes: int, commit_s: float, align_s: float
     ) -> tuple[GossipPlan, AlignSchedule | None]:
         """Divide what is left between gossip and aligning. What either has no use for goes to the other.
 
@@ -183,7 +184,7 @@ class Options:
 
         def align_beside(gossip: GossipPlan) -> AlignSchedule | None:
             allowance_bytes = left_bytes + slack_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
-            return schedule_align(request, costs, allowance_bytes, align_s)
+            return schedule_align(request, costs, allowance_bytes, align_s, observer_bytes)
 
         share_bytes = min(left_bytes, request.gossip_share * (left_bytes + slack_bytes))
         align = align_beside(gossip_within(share_bytes, None)) if align_s > 0 else None

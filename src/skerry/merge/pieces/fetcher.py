@@ -22,7 +22,7 @@ from skerry.cell.context import Context
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.merge.pieces import resume
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.net.packets import is_long
+from skerry.net.packets import Packets, is_long
 from skerry.net.transport import Interrupted, Unreachable
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
@@ -309,16 +309,24 @@ class PieceFetcher:
         described = {piece: resume.describe(data) for piece, data in known.items()}
         request = Pull(self.series, pieces, hold_s, self.purpose is Purpose.STORE, urgency, described)
         expect_bytes = max(0, int(len(pieces) * self._piece_bytes) - sum(map(len, known.values())))
+        if not self._count_received(expect_bytes):
+            raise Unreachable("this site's bill has no room for them")
         try:
             answer = await self._context.peers.ask(
                 source, request, Pieces, self.purpose, hold_s=hold_s, expect_bytes=expect_bytes, arrived=arrived
             )
         except (Unreachable, asyncio.CancelledError):
+            self._count_received(min(0, len(arrived) - expect_bytes))
             if cut := resume.read_cut(bytes(arrived)):
                 begun.update(resume.complete(cut, known))
                 self._refusals[source].reset()
             raise
+        self._count_received(min(0, len(answer.pieces) * self._piece_bytes - expect_bytes))
         return replace(answer, pieces=resume.complete(answer.pieces, known))
+
+    def _count_received(self, payload_bytes: float) -> bool:
+        header_share = Packets(self._context.plan.link.packet_overhead_bytes).header_share
+        return self._context.account.receive(round(payload_bytes * (1 + header_share)), self.purpose)
 
     def _pass_over(self, source: int) -> None:
         self._idle.add(source)

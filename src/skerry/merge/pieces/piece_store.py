@@ -10,6 +10,8 @@ from skerry.formats.series import piece_key
 from skerry.storage.disk import Disk
 from skerry.waiting import Signal, now, until
 
+HANGS = "a write is taking very long"
+
 
 class PieceStore:
     def __init__(self, context: Context, disk: Disk) -> None:
@@ -59,7 +61,7 @@ class PieceStore:
 
     async def _write(self, entries: Mapping[str, bytes]) -> bool:
         try:
-            await self._disk.put(entries)
+            await self._put(entries)
         except OSError as error:
             if self.failure != str(error):
                 self._context.emit("disk_error", cause=str(error))
@@ -71,6 +73,26 @@ class PieceStore:
             self.failure = None
             self.recovered.fire()
         return True
+
+    async def _put(self, entries: Mapping[str, bytes]) -> None:
+        """Peers would wait without end for pieces that are "on their way". A paused process uses up only one timer."""
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def look(is_late: bool) -> None:
+            nonlocal timer
+            if not is_late:
+                timer = loop.call_later(self._context.patience_s, look, True)
+            elif not self.failure:
+                self.failure = HANGS
+                self._context.emit("disk_error", cause=HANGS)
+                self._context.tasks.spawn(self._wait_for_room(entries))
+
+        timer = loop.call_later(self._context.patience_s, look, False)
+        try:
+            await self._disk.put(entries)
+        finally:
+            timer.cancel()
 
     async def _wait_for_room(self, entries: Mapping[str, bytes]) -> None:
         """Nothing is pulled while the disk fails, and the write that found that out may have been cancelled."""
