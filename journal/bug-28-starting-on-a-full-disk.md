@@ -15,3 +15,5 @@ checkpoints, new copies and the model.
 **Test.** `test_a_site_that_starts_on_a_full_disk_reads_its_copies_votes_and_keeps_its_model`.
 
 **Cost.** 512 kB of disk at each site.
+
+The audit's `damaged-disks` also saw the trainer log a traceback at each try, if the disk was full before it started. It now logs the cause in one line. Test: `tests/ops/test_trainer_on_a_full_disk.py`.

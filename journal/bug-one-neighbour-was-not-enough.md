@@ -19,7 +19,7 @@
 | 600 sites, 1M | 28 | 26 |
 | 15 sites, 1M, which already kept a whole copy | 12 | 13 |
 
-**Cost.** Those laps, and up to 1.3 more if the observer uses all of its allowance. The 24 sites made 20 passes for 22, and the poorest kept 2.7 MB. The cost in accuracy was not measured.
+**Cost.** Those laps, and up to 1.3 more if the observer uses all of its allowance. The 24 sites made 20 passes for 22, and the poorest kept 2.7 MB. Where time limits the laps, gossip pays instead: 1.13 models for 1.26 in the planner's test. The cost in accuracy was not measured.
 A site that stands in for dead ones in the seal can still end with less, as can any in a run that an earlier release planned.
 
 **Test.** `test_after_whole_passes_the_poorest_neighbour_alone_gives_a_latecomer_both_files`.

@@ -313,13 +313,14 @@ def test_a_salvage_keeps_whole_passes_and_pays_for_a_new_overlay(project):
 
 
 def test_a_poor_site_gives_up_only_its_own_share_of_gossips_bytes(project):
+    add_sites(project, *"abcd")
     roster = project.folder / "sites.csv"
     header, poor, *rows = roster.read_text().splitlines()
-    roster.write_text("\n".join([f"{header},budget", f"{poor},3 MB", *(f"{row},20 MB" for row in rows), ""]))
-    project.set(duration="1 h")
+    roster.write_text("\n".join([f"{header},budget", f"{poor},6 models", *(f"{row},20 models" for row in rows), ""]))
+    project.set(duration="72 h", task="skerry.workloads.turbine")
     project.provision()
     stuck = project.bundle("north").plan
     assert gossip_bytes(stuck.gossip, 0) > stuck.sites[0].budget_bytes
     salvage(project)
     poor, usual, *_ = project.bundle("north").plan.sites
-    assert 1_000_000 < poor.budget_bytes <= 3_000_000 < usual.budget_bytes
+    assert stuck.sites[0].budget_bytes / 2 < poor.budget_bytes <= stuck.sites[0].budget_bytes < usual.budget_bytes

@@ -3,7 +3,6 @@
 import math
 from typing import NamedTuple
 
-HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
 SEGMENT_BYTES = 1448  # the payload of a full packet on Ethernet
 TCP_HEADER_BYTES = 32  # with timestamps
 IP_HEADER_BYTES = {4: 20, 6: 40}  # by version

@@ -12,10 +12,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.formats.plan import Plan
-from skerry.net.packets import HANDSHAKE_BYTES
 
 LEAST_RETRY_BYTES = 30_000
 HANDSHAKE_ROUND_TRIPS = 3
+HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
 LEAST_HANDSHAKE_S, HANDSHAKE_PATIENCES = 60, 8
 MARGIN = 3  # times a measured delay. A handler that waits for a share of its own patience must stay below one over this
 HALF_LIFE = 8  # of a measured delay, in multiples of itself

@@ -12,7 +12,8 @@ from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
 from skerry.formats.plan import SitePlan
 from skerry.formats.series import DECISION_BYTES
-from skerry.net.packets import HANDSHAKE_BYTES, HANDSHAKE_PACKETS, SEGMENT_BYTES, Packets
+from skerry.net.packets import SEGMENT_BYTES, Packets
+from skerry.net.patience import HANDSHAKE_BYTES, HANDSHAKE_PACKETS
 from skerry.tensors.sizes import Sizes
 
 SLOW_LINK_BYTES_S = 125_000  # below this, segments come so far apart that each draws its own acknowledgement

@@ -17,7 +17,7 @@ from skerry.data.batches import Data, in_order, label_counts, row_count, skipped
 from skerry.data.devices import FAILED_ASSERTION
 from skerry.data.skipping import GuardedStream
 from skerry.data.usable import RowsGone, RowWatch, begins_anew, usable_rows
-from skerry.errors import BadInput, QuotingError, RunFailed, shareable
+from skerry.errors import BadInput, QuotingError, RunFailed, is_disk_full, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
 from skerry.learning.align.task_gradients import TaskGradients
@@ -176,7 +176,7 @@ def _reading_data() -> Iterator[None]:
 def _failure(error: BaseException) -> Failure:
     """Also writes the error's whole text to the site's own log."""
     problem, detail = printable(describe_error(error)), printable(str(error))
-    is_ours = isinstance(error, BadInput | RunFailed)
+    is_ours = isinstance(error, BadInput | RunFailed) or is_disk_full(error)
     with suppress(OSError):  # the log may be on a full disk
         print(f"The trainer failed: {error if is_ours else traceback.format_exc()}", file=sys.stderr)
     if isinstance(error, UnreadableData):
