@@ -1,0 +1,30 @@
+# A parent's false alarms could not be unlearned
+
+**Found by** an independent test of fine-tuning. Faults had become five times rarer, and the machines ran in two new healthy ways. The model scored 78, like its parent, where plain fine-tuning scored 99.
+
+**Cause.** Real rows of other classes were held to the parent's odds for a kept class, up to log odds of 3. Most of its false alarms were less sure than that.
+
+**Fix** (acb54aaa). They are held only up to -3 once two things show that the rows have changed. The parent is surely wrong on some, and its false alarms are over half of the share that the class is recorded to have had.
+Without a record, the class must have 32 rows now, so that the scorecard sees both sides. Nor is such a class kept if the parent finds under a quarter of its rows.
+
+One run each, of 400 steps at one site:
+
+| Real rows are held up to log odds of | Healthy rows, from 72 | Three faults, from 94 to 96 | Another task: an absent flag that overlaps a second, from 73 |
+| --- | --- | --- | --- |
+| No keeping | 100 | 74 to 79 | |
+| 3, as before | 72 | 94 to 95 | Over 68 |
+| 0 | 93 | 92 to 94 | |
+| -2 | 98 | 91 to 93 | 26 |
+| **Shipped:** 3 or -3 | 98 | 91 to 93 | Over 68 |
+
+So no fixed limit serves both. Where classes overlap, the false alarms are the price of the recall. That parent had none beyond log odds of 3 in 8,000 rows, and the other had 0.5 to 5%.
+
+**Costs.** Faults that overlap the new healthy rows lose up to 8 points. A head that was trained for other classes still holds some of them down: one had 12 after those 400 steps.
+A parent that was trained to count all classes alike has more false alarms than its shares explain, so it may be freed too soon. That was not measured.
+
+**Tests:** the two on a new healthy way of running in `tests/learning/test_months.py`, of which the second is expected to fail.
+
+## Without gossip
+
+A tester once saw a new class stay at a recall of 1.6 with gossip off. Three months of [the table](table-of-months.md) did not repeat that on 0.9.0. By reading, a site without gossip took any class that it lacked for absent, and held it down in the passes.
+It now reads the fleet's classes from the average's manifest. Test: `test_without_gossip_the_passes_hold_down_no_class_that_another_site_has`.
