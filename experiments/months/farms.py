@@ -39,8 +39,8 @@ def turbine(random, count, shares, wind=9.0):
     return columns
 
 
-def write_export(path, turbines):
-    times = np.datetime64("2026-03-01T00:00") + np.timedelta64(10, "m") * np.arange(len(turbines[0]["State"]))
+def write_export(path, month, turbines):
+    times = np.datetime64(f"2026-{month:02}-01T00:00") + np.timedelta64(10, "m") * np.arange(len(turbines[0]["State"]))
     lines = (
         ",".join(f"{each:.7g}" if isinstance(each, float) else str(each) for each in (f"T{number}", *row))
         for number, columns in enumerate(turbines)

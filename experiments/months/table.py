@@ -136,7 +136,7 @@ class Month:
     def run(self, seed, parent=None, trainer="task"):
         shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir(parents=True)
-        self._write_exports([seed, bool(parent)])
+        self._write_exports(seed, bool(parent))
         (task := self.folder / "task.py").write_text(f"{(HERE / 'task.py').read_text()}\nCOLUMNS = {self._columns()}\n")
         fleet = self.story.fleet | {
             "run": {"name": self.folder.name, "task": "task.py", "duration": "36 s", "budget": "3 MB", "seed": seed},
@@ -192,7 +192,7 @@ class Month:
         }
         return {"features": [*self.story.sensors]} | labels[self.kind]
 
-    def _write_exports(self, seed):
+    def _write_exports(self, seed, is_second):
         story, roster = self.story, ["name,data"]
 
         def turbine(random, shares):
@@ -204,9 +204,9 @@ class Month:
             return {name: np.r_[earlier[name], later[name]] for name in earlier}
 
         for site in range(story.sites):
-            random, path = np.random.default_rng([*seed, site]), self.folder / f"farm-{site}.csv"
+            random, path = np.random.default_rng([seed, is_second, site]), self.folder / f"farm-{site}.csv"
             shares = story.shares | (story.at_last_site if site == story.sites - 1 else {})
-            farms.write_export(path, [turbine(random, shares) for _ in range(farms.TURBINES)])
+            farms.write_export(path, 3 + is_second, [turbine(random, shares) for _ in range(farms.TURBINES)])
             roster.append(f"{path.stem},{path}")
         (self.folder / "sites.csv").write_text("\n".join(roster))
 

@@ -190,19 +190,6 @@ def test_passes_that_only_do_harm_are_dropped_and_stop_early():
     assert not fleet.report.is_falling
 
 
-@pytest.mark.parametrize(("is_good", "is_unseen"), [(True, True), (True, False), (False, True)])
-def test_the_closing_goes_back_to_a_parent_that_no_pass_beats_on_rows_that_it_never_saw(is_good, is_unseen):
-    class Heirs(Fleet):
-        def aligner(self, model):
-            options = {"pretrained": True, "scores_parent": is_unseen or model is not self.models[0]}
-            return Aligner(self.plan, model, self.average, state_of(parent), rows=ROWS, seed=1, sites=SITES, **options)
-
-    parent = Fleet(classifier()).run().final()
-    fleet = Heirs(classifier(), [(x, y if is_good else (y + 1) % SITES) for x, y in one_class_each()], passes=8).run()
-    final, inherited = (nn.utils.parameters_to_vector(each.parameters()) for each in (fleet.final(), parent))
-    assert ((final - inherited).norm() < 0.05 * inherited.norm()) == (is_good and is_unseen)
-
-
 def test_a_site_with_a_high_loss_does_not_make_a_pass_look_good_by_dying():
     class Harmed(Fleet):
         def withheld_loss(self, site):

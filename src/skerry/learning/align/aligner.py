@@ -15,9 +15,9 @@ from torch import Tensor, nn
 
 from skerry.fleet.cells import CELL_SIZE
 from skerry.formats.align import AlignPlan, Turn, TurnReport
-from skerry.learning.align.judge import AVERAGE, JUDGE_EVERY, START, Losses
+from skerry.learning.align.judge import JUDGE_EVERY, Losses
 from skerry.learning.align.remainders import Remainders
-from skerry.learning.align.shared import Handover, SharedModel, size_of
+from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
 from skerry.learning.align.slices import deal, gather
 from skerry.learning.influence.gauge import FIRST_LOSS, logarithm
 from skerry.learning.influence.readings import PassGauge
@@ -59,7 +59,6 @@ class Aligner:
         seed: int,
         sites: int = 0,
         pretrained: bool = False,
-        scores_parent: bool = False,
         unmoved: Collection[str] = (),
         shared: SharedModel | None = None,
     ) -> None:
@@ -68,7 +67,6 @@ class Aligner:
         self._shared = shared or SharedModel(
             plan, model, average, initial, seed, sites=sites, pretrained=pretrained, unmoved=unmoved
         )
-        self._scores_parent = scores_parent  # which has not trained on the site's withheld rows
         self._remainders: Remainders | None = None
         self._sent: list[bytes] = []
         self._has_sent_gradients = self._has_sent_reading = False
@@ -184,8 +182,7 @@ class Aligner:
             self._remainders, self._gradients = Remainders(shared.descent, self._plan.settings.kept), {}
         values = self._remainders.values(self._gradients, self._gradient_rows)
         self._gradients = {}
-        found = self._losses(withheld_loss)[: shared.losses_sent] if shared.is_judged else ()
-        losses = [self._with_reading(np.array(found, np.float32))] if found else []
+        losses = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))] if shared.is_judged else []
         addends = self._sent = deal(losses, values, self._rows, size)
         self._remainders.remove(gather(addends, len(values)).rounded)
         return addends
@@ -256,8 +253,6 @@ class Aligner:
         if not all(abs(each) < limit for each in (best, now, average)):
             return losses
         losses = losses._replace(has_withheld=1, withheld=now, best=best - now, average=average - now)
-        parent = self._withheld_losses.get(START, math.nan) if self._scores_parent else math.nan
-        losses = losses._replace(parent=parent - now) if abs(parent) < limit else losses._replace(lacks_parent=1)
         if (earlier := self._earlier_losses) and all(abs(each) < limit for each in earlier):
             return losses._replace(has_earlier=1, earlier_in=earlier[0] - now, earlier_out=earlier[1] - now)
         return losses

@@ -14,7 +14,7 @@ from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.formats.layout import Layout
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.descent import Descent
-from skerry.learning.align.judge import AVERAGE, ENDING, JUDGE_EVERY, START, Judge, Losses
+from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.slices import gather
 from skerry.learning.masks import Norm, masks_kept, masks_of
@@ -26,6 +26,7 @@ from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 
+AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 WARM_UP_STEPS = 8
 BLIND_PASSES = 6000  # where no withheld rows can stop the passes, rates stay as low as in a run of this many
 MOST_GROWTH = 10.0  # of the weights' norm, by what a task's code writes into them
@@ -92,7 +93,7 @@ class SharedModel:
     ) -> None:
         self._is_pretrained, self._sites, self._lacks_a_site = pretrained, sites, False
         self.model, self.settings, self._plan, self._seed, self._average = model, plan.settings, plan, seed, average
-        self._initial, self.losses_sent = initial, Losses.sent(pretrained=pretrained)
+        self._initial = initial
         self._layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
         self.parameters = {t.name: self._tensors[t.name] for t in self._layout.tensors if t.trainable and t.size}
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
@@ -197,7 +198,7 @@ class SharedModel:
         judge, is_closing = self.judge, self.turn.is_closing
         loss_out = None if judge.loss_in is None else judge.loss_in - (judge.best_gain if is_closing else judge.gain)
         losses, adjusts = (judge.average_loss, judge.loss_in, loss_out), bool(self.notes.adjusts)
-        undone = max(0, self.round - 1 - max(0, judge.best_pass)) if is_closing and judge.loss_in is not None else 0
+        undone = max(0, self.round - 1 - judge.best_pass) if is_closing and judge.loss_in is not None else 0
         return TurnReport(
             self.round, self.weight, *losses, judge.earlier[0], judge.earlier[1], judge.is_falling, adjusts, undone
         )
@@ -240,18 +241,14 @@ class SharedModel:
     def _step(self, totals: Sequence[bytes], progress: float) -> None:
         means, turn = gather(totals, len(self.descent.units)), self.turn
         self._weigh(means.weights)
-        losses = Losses(*means.exact[0][: self.losses_sent].tolist())
+        losses = Losses(*means.exact[0][: len(Losses._fields)].tolist())
         if turn.is_closing or self.judge.loss_in is None:
             self.judge.measure(losses)
         if losses.sites and turn.is_closing:
             self._lacks_a_site = losses.sites * means.weights[0] + 0.5 < self._sites < FEW_SITES
-        may_go_back = self._is_pretrained and turn.is_closing and self.judge.loss_in is None and not self._lacks_a_site
         if self.judge.keeps(self.round, losses, lacks_a_site=self._lacks_a_site):
             for name, weights in self._weights.items():
                 self._best[name].copy_(weights)
-        if may_go_back and self.judge.keeps_parent(losses):
-            for name in self._best.keys() & self._initial.keys():
-                self._best[name].copy_(to_torch(self._initial[name]).view_as(self._best[name]))
         self.notes.steps += 1
         share, pace, overfit = (turn.end - turn.start) / turn.passes, self._pace(progress), self._overfit
         self.descent.step(means.rounded, pace, max(1 / share, BLIND_PASSES * self.judge.is_blind))
