@@ -159,7 +159,7 @@ class Rounds:
     ) -> AlignReply:
         log, each = self.log, self._sum_of(name)
         is_undecided = is_copy and log.end.is_brisk and name.slice < self._size.slices
-        total = each.total if each and not is_undecided else None
+        total = each.total if each and with_total and not is_undecided else None
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             if not (totals := await log.totals(name.round) or []) and self.is_stalled():
                 self._catch_up.take_back(name.round, peer)  # our disk has lost it, and the others cannot go on without

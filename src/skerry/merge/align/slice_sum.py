@@ -67,6 +67,7 @@ class SliceSum:
         self._unwilling: set[int] = set()  # peers that are up, but do not work on this slice with us
         self._calls: dict[int, object] = {}  # the latest of each sender
         self._lagging, self._polling, self._checking = set[int](), set[int](), set[int]()
+        self._asked = set[int]()  # for the total
         self._is_stranded: dict[int, bool] = {}  # for each peer that a poll has found at work on this slice
         self._has_news = self._resend = self._is_lost = False
         self._sent_to: int | None = None
@@ -331,12 +332,10 @@ class SliceSum:
         self._changed.fire()
 
     async def _ask_for_total(self, peer: int) -> AlignReply | None:
-        """In an overloaded fleet the total is mostly on its way, so only a second call asks for a copy."""
-        if self._round.context.slowness > 1:
-            reply = await self._round.ask(peer, PollTotal(self._name, least_rounds=self._name.round + FAR_AHEAD))
-            if self.total or not reply or reply.total or reply.rounds <= self._name.round:
-                return reply
-        return await self._round.ask(peer, PollTotal(self._name))
+        """In an overloaded fleet the total is mostly on its way from the parent, so a first poll asks for no copy."""
+        is_coming = self._round.context.slowness > 1 and self.has_sent and peer not in self._asked
+        self._asked.add(peer)
+        return await self._round.ask(peer, PollTotal(self._name, is_coming * (self._name.round + FAR_AHEAD)))
 
     def settle(self, total: Total) -> None:
         self.total = self.total or total
