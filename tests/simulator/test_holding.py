@@ -86,3 +86,15 @@ def test_a_light_site_with_a_class_of_its_own_gets_a_short_wait_where_no_time_is
         fleet.run_for(250)
         assert fleet.annals.most_passes > passes + 2
         assert fleet.run_until(lambda: fleet.events("aligned"), DAY_S)
+
+
+def test_the_first_trainer_that_is_back_near_the_deadline_does_not_make_the_passes_alone():
+    with fleet_of(True, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        first, others = (trouble.upset_trainers(sites, "fails") for sites in ([0], range(1, 8)))
+        fleet.run_for(fleet.plan.duration_s - fleet.now_s - 100)
+        first()
+        make_passes(fleet, passes := fleet.annals.most_passes + 1)
+        fleet.run_for(150)
+        assert fleet.annals.most_passes == passes
+        others()

@@ -48,7 +48,7 @@ class Look(Message, frozen=True, tag=23):
 
     rank: Rank
     baton: Baton | None = None  # if the peer is thought to lack it
-    is_warning: bool = False  # the peer's cell is about to be skipped
+    is_warning: bool = False  # the peer's cell is about to be skipped, or the asker has given up its turn as stuck
 
 
 class Sight(Message, frozen=True):

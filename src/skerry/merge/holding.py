@@ -2,7 +2,8 @@
 
 Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
 a death, so they are put off for as long as they would still end in their time. A wrong guess costs only that time.
-Classes that would be lost are worth a late run: by a few minutes if they are rare, and else by the remaining passes.
+Most of the weight, or a rare class, is worth a run that is a few minutes late. Common classes are worth waiting until
+the deadline, and making the passes afterwards.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -48,7 +49,8 @@ class Stakes:
             return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else spare_s)
         is_sample = among and len(away) >= REGION_SITES
         is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
-        return max(0.0, spare_s) if is_much else 0.0
+        is_most = 2 * self._weight(away) > self._weight(self._weights)
+        return max(0.0, spare_s, is_most * (self.least_s - held_s)) if is_much else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
         return max(self._own_shares(sites)) > OWN_CLASSES

@@ -21,6 +21,7 @@ READY_SHARES = {0: 0.9, 6: 0.75, 12: 0.5, 20: 1e-9}  # of those that expect to b
 CHURN_WAITS = 6  # are skipped under churn, since some sites are always on their way back
 RETURNS = 4  # the waits begin again whenever a site returns, but take at most this many times as many roll calls
 SLOW_SITES_EVERY = 8  # passes: only those wait for slow links, whose gradients meanwhile gather in their remainders
+POOR_SHARE, POOR_PASSES = 0.9, 3  # a site that can pay for less of its passes, and lacks more, counts as slow
 CALL_BYTES = 4096  # more than one without a payload takes
 SHAPER_VOTES = 1000  # only a loop that still runs can put its constraints on the model
 
@@ -335,7 +336,14 @@ class Attendance:
         is_past = end.had_many_slow and self._part.has_average
         was_slow = peers.standing.slow and not peers.standing.late and not is_past
         is_late = (self.fetched_slowly and not end.is_churning) or (self.is_fetching and not end.is_roll_call)
-        return is_late or was_slow or peers.is_own_link_slow()
+        return is_late or was_slow or peers.is_own_link_slow() or self._is_saving()
+
+    def _is_saving(self) -> bool:
+        """Until it can pay for all the rest, since passes after its last would unlearn what only it knows."""
+        end, affordable = self._log.end, self._affordable()
+        owed = self._owed_passes - end.tries
+        enough = owed if self._context.me in end.slow else min(POOR_SHARE * owed, owed - POOR_PASSES)
+        return affordable < enough and not end.had_many_slow
 
     def _asks_to_return(self) -> bool:
         """A site that keeps dropping out stays away for longer each time, unless others do so too."""

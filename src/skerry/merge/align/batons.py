@@ -39,7 +39,7 @@ class Batons:
         self.were_any_stuck = False  # of those
         self.writing: set[int] = set()  # those that have passes, and wait for a trainer
         self.left_with = Handover()  # the furthest that any has taken along
-        self.changed = Signal()
+        self.changed, self.warned = Signal(), Signal()
 
     async def open(self) -> None:
         for stored in (await self._store.get(SERIES, [0])).values():
@@ -72,6 +72,7 @@ class Batons:
             self._adopt(request.baton)
         if request.is_warning:  # after a long outage, members may be slow to notice that they are back
             self._context.peers.probe_again()
+            self.warned.fire()
         sight = self._sight(self.rank)
         return msgspec.structs.replace(sight, baton=self.current) if self.rank > request.rank else sight
 

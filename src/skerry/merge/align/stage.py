@@ -230,6 +230,8 @@ class Align:
         """If the site or too many others can pay for no more, or its turn is stuck."""
         trouble = steering.STUCK if self._is_stuck() else SHORT_OF_BYTES
         self._tasks.stop()
+        for site in filter(self._context.peers.is_up, self._context.members) if self._is_stuck() else ():
+            self._context.tasks.spawn(self.batons.look(site, is_warning=True))  # by now they look only rarely
         furthest, baton = await self._furthest(), self.batons.current
         self._left_with = furthest if furthest.course.passes > baton.handover.course.passes else None
         return replace(baton, handover=self._left_with or baton.handover, trouble=trouble)

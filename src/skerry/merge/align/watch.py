@@ -92,18 +92,21 @@ class Watch:
                 waits.reset()
 
     async def _sleep(self, duration_s: float) -> bool:
-        """Returns whether an outage has ended or an order has come meanwhile, which cuts a long sleep short."""
+        """Returns whether an outage has ended, or a warning or an order has come, which cuts a long sleep short."""
         peers, part = self._context.peers, self._part
-        before = peers.recovered_at, (part.is_closing, peers.standing.has_order)
+        warned = self._batons.warned
+        before = (peers.recovered_at, warned.times_fired), (part.is_closing, peers.standing.has_order)
         least_s = LEAST_PATIENCES * self._context.patience_s
         deadline = now() + (min(duration_s, 2 * least_s) if part.is_closing and not self.waiting else duration_s)
         await asyncio.sleep(min(least_s, deadline - now()))
 
         def has_news() -> bool:
             is_ordered = (part.is_closing, peers.standing.has_order) != before[1]
-            return (self.waiting is not None and peers.recovered_at != before[0]) or is_ordered
+            return (self.waiting is not None and (peers.recovered_at, warned.times_fired) != before[0]) or is_ordered
 
-        return await until(has_news, peers.changed, part.changed, part.holding.changed, timeout_s=deadline - now())
+        return await until(
+            has_news, peers.changed, part.changed, part.holding.changed, warned, timeout_s=deadline - now()
+        )
 
     async def _look(self, baton: Baton, rounds: Rounds | None, stuck_s: float) -> Finding | None:
         assert baton.turn

@@ -101,7 +101,8 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
     course, laps = absences.noted(course, context.members, readings), course.affords[cell]
     least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
-    senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, laps * context.random.random())]
+    to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
+    senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, to_come * context.random.random())]
     lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
     if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
         course, lots = rules.skipped(course, cell, course.trouble), []
