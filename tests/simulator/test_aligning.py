@@ -226,7 +226,7 @@ def test_slow_processors_make_the_fleet_late_and_cost_it_no_passes_and_few_bytes
         assert heard(fleet, 0).count(12) >= PASSES - 3
         assert duration_s(fleet) > 10 * fleet.plan.align.expected_s
         sent = [each[Purpose.PASSES] for each in fleet.network.sent_bytes]
-        assert sum(sent) / 12 < 1.1 * forecast(fleet.plan).bytes_by_purpose["passes"]
+        assert sum(sent) / 12 < 1.04 * forecast(fleet.plan).bytes_by_purpose["passes"]
 
 
 def test_slow_trainers_make_the_fleet_late_and_cost_it_no_passes():

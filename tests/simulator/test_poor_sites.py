@@ -6,17 +6,19 @@ import pytest
 from msgspec.structs import replace as with_fields
 
 from simulator.checks import Checks
+from simulator.desk import StandInDesk
 from simulator.fleet import simulate
 from simulator.plans import Setting, planned_passes
-from tests.simulator.telling import DAY_S
+from skerry.budget.meter import Purpose
+from tests.simulator.telling import DAY_S, run_to
 
 SMALL = Setting(6, parameters=50_000, budget_models=20, steps=4, passes=96, poor_sites=1, coarse=True)
 
 
 @pytest.mark.parametrize(
     "setting",
-    [SMALL, replace(SMALL, sites=10, cell_size=5), replace(SMALL, sites=10, cell_size=5, turns="whole", passes=None)],
-    ids=["one cell", "turns", "whole"],
+    [SMALL, replace(SMALL, sites=10, cell_size=5)],
+    ids=["one cell", "turns"],
 )
 def test_a_poor_site_is_among_those_that_finish_the_passes(monkeypatch, setting):
     monkeypatch.setattr("simulator.plans._poor", lambda site: with_fields(site, budget_bytes=site.budget_bytes // 4))
@@ -28,9 +30,26 @@ def test_a_poor_site_is_among_those_that_finish_the_passes(monkeypatch, setting)
         assert 0 in model.finishers and model.passes >= 0.9 * planned_passes(fleet.plan)
 
 
-def test_a_poor_site_saves_no_bytes_for_visits_that_only_the_others_could_pay_for(monkeypatch):
-    monkeypatch.setattr("simulator.plans._poor", lambda site: with_fields(site, budget_bytes=site.budget_bytes // 7))
-    setting = replace(SMALL, parameters=20_000, budget_models=50, sites=8, cell_size=4, turns="whole", passes=None)
-    with simulate(setting.plan(), 1, parts=2) as fleet:
+def test_a_poor_site_sends_short_gradients_in_nearly_all_whole_passes(monkeypatch):
+    async def gradients(desk, steering, within_s, size, original=StandInDesk.gradients):
+        sizes.append(size)
+        return await original(desk, steering, within_s, size)
+
+    sizes = []
+    monkeypatch.setattr(StandInDesk, "gradients", gradients)
+    monkeypatch.setattr("simulator.plans._poor", lambda site: with_fields(site, budget_bytes=site.budget_bytes // 2))
+    setting = replace(SMALL, parameters=1_000_000, budget_models=5, sites=12, cell_size=6, turns="whole", passes=None)
+    with simulate(replace(setting, duration_s=DAY_S / 2).plan(), 1, parts=2) as fleet:
+        checks = Checks(fleet)
+        run_to(fleet, "averaged", 0)
+        visits, machine = fleet.plan.align.visits, fleet.machines[0]
+        kept_bytes = visits.closing_bytes + visits.result_bytes + visits.laps * visits.gradient_bytes * 2 // 3
+        lost_bytes = machine.incarnation.site.account.ledger.align_room - kept_bytes
+        machine.incarnation.ask(lambda site: site.account.record(lost_bytes, Purpose.UPKEEP))
+        fleet.record(machine, "FAULT lost bytes")
         assert fleet.run_until(lambda: fleet.finals, DAY_S)
-        assert len(fleet.events("visit_sent", 0)) >= len(fleet.events("visit_sent", 1)) - 1
+        checks.safety(harmed=set())
+        poor, usual = (
+            [each.fields["number"] for each in fleet.events("visit_sent", site)] for site in fleet.plan.cells[0][:2]
+        )
+        assert len(poor) >= 0.9 * len(usual) and poor[-1] >= usual[-2] and min(sizes) < 0.7

@@ -2,8 +2,8 @@
 
 Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
 a death, so they are put off for as long as they would still end in their time. A wrong guess costs only that time.
-Most of the weight, or a rare class, is worth a run that is a few minutes late. Common classes are worth waiting until
-the deadline, and making the passes afterwards.
+Most of the weight, or a class that would be lost, is worth a run that is a few minutes late. If that class is common,
+the fleet waits until the deadline, and makes the passes afterwards.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -24,7 +24,8 @@ HELD = "absent sites, before the passes go on"
 REBOOT_S = 180.0  # enough for machines to come back
 MUCH_WEIGHT = 0.1
 REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells
-OWN_SHARE, OWN_CLASSES = 0.7, 0.02  # of a class's rows; and of all classes, or of all rows
+OWN_SHARE, SOLE_SHARE = 0.7, 0.95  # of a class's rows. Below the second, the others' rows still keep it
+OWN_CLASSES = 0.02  # of all classes, or of all rows
 MARGIN = 1.25  # on the wait and on the remaining passes, whose pace without the absent is not yet known
 
 
@@ -44,22 +45,21 @@ class Stakes:
         self, away: Collection[int], left_s: float, spare_s: float, held_s: float, among: Iterable[int] = ()
     ) -> float:
         """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
-        classes, rows = self._own_shares(away)
-        if max(classes, rows) > OWN_CLASSES:
+        classes, rows = self._shares(away, SOLE_SHARE)
+        if max(classes, rows) > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights):
             return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else spare_s)
         is_sample = among and len(away) >= REGION_SITES
         is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
-        is_most = 2 * self._weight(away) > self._weight(self._weights)
-        return max(0.0, spare_s, is_most * (self.least_s - held_s)) if is_much else 0.0
+        return max(0.0, spare_s) if is_much or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
-        return max(self._own_shares(sites)) > OWN_CLASSES
+        return max(self._shares(sites, OWN_SHARE)) > OWN_CLASSES
 
-    def _own_shares(self, sites: Collection[int]) -> tuple[float, float]:
-        """Of all classes and of all rows: the classes that hardly any other site has."""
+    def _shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
+        """Of all classes and of all rows: the classes of which these sites have more than that share."""
         if not (lines := [self._rows[site] for site in sites if site in self._rows]) or not self._all_rows.any():
             return 0.0, 0.0
-        own = sum(lines) > OWN_SHARE * (rows := self._all_rows)
+        own = sum(lines) > least_share * (rows := self._all_rows)
         return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / rows.sum())
 
     def _weight(self, sites: Iterable[int]) -> int:

@@ -73,11 +73,11 @@ class CatchUp:
             slices = 1 if log.end.is_roll_call else self._slices
             fetching = following or self._fetch_round(len(log), log.end.lineage, slices)
             is_settled = len(log) + 2 < self._target  # a round is rarely taken back once another follows it
-            is_foreseen = is_settled and not log.end.is_roll_call
+            is_foreseen = is_settled and (not log.end.is_roll_call or log.end.awaited)
             following = self._fetch_round(len(log) + 1, None, slices) if is_foreseen else None
             fetched = (await fetching)[:slices]
             totals = [total for total in fetched if total and total.lineage == log.end.lineage]
-            if len(totals) == len(fetched):
+            if len(totals) == slices:
                 log.append(totals)
                 self._retries.reset()
             elif all(fetched):  # they were fetched ahead, and not all follow from our log

@@ -184,6 +184,7 @@ class Log:
         toggled = {site for each in totals for site in each.slow}
         slow = end.slow ^ toggled if toggled else end.slow
         are_many_slow = len(slow & lit) > MOST_SLOW_SHARE * len(lit)
+        kept = 1 if end.awaited else UNREST_KEPT
         links = {link for each in totals for link in each.links}
         changes = {each.toggled for each in totals}
         adders = frozenset[int]().union(*(end.adders.symmetric_difference(each) for each in changes))
@@ -192,7 +193,7 @@ class Log:
             lineage=lineage,
             roll_calls=end.roll_calls + 1 if end.is_roll_call else 0,
             leavers=leavers or end.leavers,
-            unrest=UNREST_KEPT * end.unrest + (any(each.unsettles for each in totals) and not leavers <= end.leavers),
+            unrest=kept * end.unrest + (any(each.unsettles for each in totals) and not leavers <= end.leavers),
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
             slow=slow - lit if are_many_slow else slow,
             had_many_slow=end.had_many_slow or are_many_slow,

@@ -78,7 +78,8 @@ class Rounds:
                 await self.attendance.until_awake()
                 catch_up.round_began, end = now(), log.end
                 await race(self._take_round(), until(lambda: catch_up.is_due, catch_up.changed))
-                if end.awaited or (end.is_roll_call and log.missed(end)):
+                is_amid = end.waits and end.tries and not end.lacks_trainers
+                if end.awaited or (end.is_roll_call and (is_amid or log.missed(end))):
                     part.held_s += now() - catch_up.round_began
                 self._sums, self._overdue_at = [], float("inf")
                 if catch_up.is_due:

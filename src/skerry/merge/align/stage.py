@@ -427,8 +427,8 @@ class Align:
         return (1 - self._progress()) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace()
 
     def _spare_s(self, held_s: float) -> float:
-        room_s = min(self._holding.left_s(), self._part.began_at + self._schedule.duration_s - now())
-        return spare_s(room_s, self._left_s() + self._schedule.handover_s + self._schedule.seal_s, held_s)
+        needed_s = self._left_s() + self._schedule.handover_s + self._schedule.seal_s
+        return spare_s(self._holding.left_s(), needed_s, held_s)
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule

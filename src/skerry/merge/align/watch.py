@@ -40,6 +40,7 @@ class Finding:
     dark: tuple[int, ...]
     handover: Handover  # to go on from
     is_hopeless: bool = False  # the seal has a quorum, but the turn is stuck, or too many have left for the seal
+    lacks_trainers: bool = False
 
 
 class Watch:
@@ -58,12 +59,14 @@ class Watch:
         self._standstill: tuple[object, float] | None = None  # what the last look saw, and since when
         self._stood = 0, 0.0  # in which round, and for how long with a quorum
         self._looked_at = 0.0
+        self._skipped: set[int] = set()  # cells that were waited for in vain, and have made no turn since
 
     async def run(self, baton: Baton, rounds: Rounds | None, usual_s: float) -> Finding:
         """`rounds` are the site's own, if it has the turn."""
         assert baton.turn
         context, found, self.waiting, self._standstill = self._context, None, None, None
         self._stood = 0, 0.0
+        self._skipped = self._skipped.difference(model.cells if (model := baton.handover.model) else ()) | {*baton.dark}
         period_s = max(LEAST_PATIENCES * context.patience_s, usual_s / LOOKS_A_TURN)
         order = [cell for cell in rotated(range(self._cells), baton.turn.cells[-1] + 1) if cell not in baton.dark]
         distance = 0 if rounds else order.index(self._cell) if self._cell in order else self._cells
@@ -81,7 +84,8 @@ class Watch:
             found_at = min(found_at, awake_s) if finding else math.inf
             due_at = found_at + self._grace_s - period_s
             if finding and not finding.is_hopeless:
-                away = [site for cell in {*finding.dark} - {*baton.dark} for site in context.topology.cells[cell]]
+                away = [site for cell in {*finding.dark} - self._skipped for site in context.topology.cells[cell]]
+                due_at = due_at if away or not finding.lacks_trainers else found_at
                 if hold_s := self._part.hold_s({*away} - self._batons.left, awake_s - found_at):
                     self.waiting, due_at = self._part.holding.waiting(away), max(due_at, awake_s + hold_s - period_s)
             is_due = finding and (not finding.dark or self._part.is_closing or awake_s >= due_at)
@@ -142,7 +146,7 @@ class Watch:
             return Finding(dark, baton.handover, is_hopeless) if is_hopeless else None
         self.waiting = Waiting(f"turn {baton.turn.number + 1}", silent or self._unable(*cells))
         if is_dry:
-            return Finding(tuple(sorted({*dark, *cells})), baton.handover)
+            return Finding(tuple(sorted({*dark, *cells})), baton.handover, lacks_trainers=True)
         if is_lost and rounds and not rounds.log.end.passes:
             handover = await self._furthest_held(fellows, dark)
             if handover.course.passes < baton.handover.course.passes:

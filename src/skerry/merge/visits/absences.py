@@ -12,7 +12,7 @@ from skerry.merge.holding import Stakes, spare_s
 from skerry.merge.visits import course as rules
 
 
-def noted(course: Course, members: Iterable[int], ready: Iterable[int] = ()) -> Course:
+def noted(course: Course, members: Iterable[int], ready: Iterable[int]) -> Course:
     """Of these members, only those that are `ready` can give a gradient."""
     missed, ready = set(marked(course.missed)), set(ready)
     absent = set(members) - ready
@@ -22,6 +22,11 @@ def noted(course: Course, members: Iterable[int], ready: Iterable[int] = ()) -> 
         away=bitmap((set(marked(course.away)) - ready) | (missed & absent)),
         excused=bitmap(set(marked(course.excused)) - ready),
     )
+
+
+def dark(course: Course, members: Collection[int]) -> Course:
+    """Their cell has been called several times in vain."""
+    return noted(noted(course, members, ()), members, ())
 
 
 def awaited(stakes: Stakes, course: Course) -> Collection[int]:

@@ -25,6 +25,7 @@ from skerry.waiting import Background, now
 READY_SHARE = 0.75  # of the members that expect to give gradients
 LONGEST_WAIT_S = 180.0  # for the others, once some are ready: enough for machines to come back
 SLOW_RATE = 0.6  # of the usual one
+LEAST_SIZE = 0.15  # of a poor site's gradient
 GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient, against that
 
 
@@ -100,9 +101,9 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     usable = [each - unusable for each in spares.values()]
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
     course, laps = absences.noted(course, context.members, readings), course.affords[cell]
-    least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
-    senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, to_come * context.random.random())]
+    sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
+    senders = [site for site, size in sizes.items() if size]
     lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
     if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
         course, lots = rules.skipped(course, cell, course.trouble), []
@@ -117,7 +118,22 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
     slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
-    return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)
+    shortened = {site: size for site, size in sizes.items() if 0 < size < 1}
+    return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views, sizes=shortened)
+
+
+def _gradient_size(setting: Setting, site: int, spare_bytes: int, visits: float) -> float:
+    """Against the usual, for a site that has so many visits to come. At 0 it skips this one, by a chance.
+
+    A short gradient in every visit teaches far more than a whole one in a few: journal/bug-poor-site-drops-out.md.
+    """
+    context, plan = setting.context, setting.plan
+    whole_bytes, other_bytes, size = GRADIENT_MARGIN * plan.gradient_bytes, 0.0, 1.0
+    if context.plan.budget.share(context.plan.sites[site].budget_bytes) < 1:
+        payload_bytes = plan.change_bytes + plan.gradient_bytes + plan.state_bytes / len(context.members)
+        other_bytes = max(0.0, plan.visit_bytes - payload_bytes)
+        size = min(1.0, max(LEAST_SIZE, (spare_bytes / max(1, visits) - other_bytes) / whole_bytes))
+    return size * (spare_bytes >= (size * whole_bytes + other_bytes) * max(1, visits * context.random.random()))
 
 
 def _last_roster(baton: Baton, caller: int, line: Sites, present: Mapping[int, Presence], slow: list[int]) -> Roster:

@@ -1,7 +1,7 @@
 """Who owns and relays what in a visit. No I/O.
 
 Most of a visit's bytes can be sent by any member. Each gets a share of them by what it has to spare, so all run out
-together, a poor site sends only its gradients, and one that was away makes up for it.
+together, a poor site sends only short gradients, and one that was away makes up for it.
 """
 
 import math

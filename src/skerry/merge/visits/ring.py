@@ -152,7 +152,7 @@ class Ring:
             if cells - len(dark) < majority(cells):
                 break
             context.emit("visit_skipped", number=number, cell=cell)
-            course = absences.noted(rules.darkened(course, cell, now() - began), self._cells[cell])
+            course = absences.dark(rules.darkened(course, cell, now() - began), self._cells[cell])
         sites = (site for cell in sorted(dark) for site in self._cells[cell])
         self.waiting = Waiting("a majority of the cells", context.names_down(sites))
         return False

@@ -1,0 +1,35 @@
+"""Which absences are worth how long a wait."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from skerry.formats.class_shares import encode_shares
+from skerry.merge.holding import REBOOT_S, Stakes
+
+LEFT_S, SPARE_S = 1000, 100
+
+
+def wait_s(counts, away):
+    classes = {site: encode_shares(each / each.sum()) for site, each in enumerate(counts)}
+    stakes = Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
+    return stakes.wait_s(away, LEFT_S, SPARE_S, 0)
+
+
+@pytest.mark.parametrize("sites", [4, 5, 8])
+def test_a_site_whose_class_the_others_have_a_little_of_does_not_make_the_run_late(sites):
+    assert wait_s(1 + 19 * np.eye(sites), [0]) == SPARE_S
+
+
+@pytest.mark.parametrize(("rows", "expected_s"), [(0, 0), (0.05, REBOOT_S), (5, LEFT_S)])
+def test_the_wait_for_a_light_site_goes_by_its_rows_of_a_class_that_no_other_has(rows, expected_s):
+    counts = np.pad(np.ones((16, 5)), ((0, 0), (0, 1)))
+    counts[0, -1] = rows
+    assert wait_s(counts, [0]) == expected_s
+
+
+@pytest.mark.parametrize(("share", "expected_s"), [(0.05, 0), (0.45, SPARE_S)])
+def test_ordinary_weather_takes_a_large_skewed_fleet_only_spare_time(share, expected_s):
+    counts = np.random.default_rng(0).dirichlet(np.full(16, 0.05), 600)
+    assert wait_s(counts, range(round(600 * share))) == expected_s
