@@ -44,7 +44,8 @@ def test_all_sites_make_their_passes_though_one_leaves_in_most_of_them(sites, ce
         assert duration_s(fleet) < 4 * fleet.plan.align.expected_s
 
 
-def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout():
+def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypatch):
+    monkeypatch.setattr("skerry.merge.holding.Holding.left_s", lambda _: 0)  # or the first leavers would be waited for
     with aligning(12, **FAR) as (fleet, trouble):
         run_to_pass(fleet, 1)
         for site in 9, 10, 11:

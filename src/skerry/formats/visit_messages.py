@@ -72,7 +72,7 @@ class Roster(Message, frozen=True, tag=50):
     lots: tuple[Lot, ...] = ()
     views: tuple[tuple[Lineage, Sites], ...] = ()  # of each part: the one to go on from, and some members that have it
     writers: Count = 0  # in the last visit, so many of the line's first can write the result
-    sizes: dict[Count, float] = {}  # of the gradients of poor senders, against the usual
+    sizes: tuple[tuple[Count, float], ...] = ()  # of the gradients of poor senders, against the usual
 
 
 class RollCall(Message, frozen=True, tag=51):

@@ -40,7 +40,10 @@ def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, endin
     if not course.missed or rules.is_over(plan, course):
         return 0.0
     visits = max(rules.visits_left(plan, course), plan.laps * len(course.affords) - course.tries)
-    visit_s = max(course.visit_s, course.elapsed_s / max(1, course.tries))
+    lit_share = max(1, len(course.affords) - len(course.dark)) / len(
+        course.affords
+    )  # calling the others takes time too
+    visit_s = max(course.visit_s, course.elapsed_s / max(1, course.tries)) / lit_share
     room_s = min(left_s - rules.ending_s(plan, course, ending_s), plan.duration_s - course.elapsed_s - course.held_s)
     return stakes.wait_s(
         awaited(stakes, course), left_s, spare_s(room_s, visits * visit_s, course.held_s), course.held_s

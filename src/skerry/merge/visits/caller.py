@@ -118,7 +118,7 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
     slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
-    shortened = {site: size for site, size in sizes.items() if 0 < size < 1}
+    shortened = tuple((site, size) for site, size in sizes.items() if 0 < size < 1)
     return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views, sizes=shortened)
 
 

@@ -301,7 +301,9 @@ class Visit:
         if not self._is_sender or fresh < LEAST_FRESH:
             return None
         rates = [context.plan.sites[site].up_bytes_s for site in context.members]
-        size = min(self.roster.sizes.get(context.me, 1.0), context.plan.sites[context.me].up_bytes_s / median(rates))
+        size = min(
+            dict(self.roster.sizes).get(context.me, 1.0), context.plan.sites[context.me].up_bytes_s / median(rates)
+        )
         if messages := await self._desk.gradients(self.roster.baton.steering, self._plan.gradient_s, size):
             context.emit("visit_sent", number=self.number, fresh=round(fresh, 3))
         return tuple(messages) if messages else None
