@@ -19,4 +19,4 @@ Two things would now have barred sites for good, and were mended with it:
 
 **Cost.** With 600 sites in one process, 32 raw features and rounds of 24 kB, all had the same scales after 20 rounds, and a site had mixed in 5.8 of those. That is one seed. Smaller rounds take longer, and a plan with few rounds loses much of its gossip. The effect on accuracy was not measured.
 
-**Not tried.** Deleting the rules on when a site is first heard, which the review proposes next.
+Deleting the rules on when a site is first heard [was tried next](late-sites-and-scales.md).

@@ -16,6 +16,9 @@
 
 **Not chosen.** Refusing every row that ends in a delimiter would stop many loggers' plain files. Joining a split text again would be a guess that changes a row: a decimal comma further left gives the same cells.
 
+**Three regressions** came from an independent test, and are mended. A torn line beside two columns of words passed for a split text, so the joined row must now be like the sound ones.
+A first column that `time` names passed for row names. And `Jan.csv` to `Dec.csv` seemed to come round, in the order of their names.
+
 **Tests.** `tests/data/test_saved_forms.py`.
 
 **What has no fix.** Equal bytes with two meanings. A counter before an unread last column of numbers, in rows that end in a delimiter, is refused although it may be sound, and `names` settles it.

@@ -8,6 +8,7 @@
 | `EarlyStoppingCallback` ended a site's training | The adapter let any callback stop the `Trainer` | Only the run does | `test_no_callback_ends_the_trainers_run` |
 | `save_steps=0.25` wrote 31 checkpoints | Without `steps`, it was a share of the `Trainer`'s own | It falls due as the run's progress passes each share | `test_so_they_are_in_a_run_without_steps` |
 | After a restart, a sampler gave the orders of epochs 1, 2, 3 again | Lightning told it its own count, which begins at 0 | The feed counts its epochs, and tells the sampler | `test_a_restart_repeats_none_of_the_samplers_epochs` |
+| `ModelPruning` crashed every site in mid-run | It renames weights | It is refused before the run | `test_so_is_one_that_renames_them` |
 
 **Not chosen.** Restoring Lightning's own counts would also mend the sampler. But a module that unfreezes its base at `current_epoch == 3` would then stay frozen after a restart.
 

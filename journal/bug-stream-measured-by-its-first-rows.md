@@ -8,12 +8,13 @@
 
 **Fix.** A task's stream that begins with the same rows twice can be read again, and is not shuffled anew. Its batches are read a pass at a time, up to 256 MB, and given in an order that follows from the seed.
 Each batch keeps its rows' order, and a stream that can be read only once is left alone, which avoids the first two failures below. The third went with the screen.
+The log of the last table now scores 99.9, for 83, on four real nodes.
 
 **Tests.** `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows` and `tests/trainer/test_stream_order.py`.
 
 **Cost.** Up to 256 MB, and each start reads that much before its first step. A model cannot carry a state from one batch of such a stream to the next.
 
-**Still open.** A larger stream is shuffled only within each 256 MB. One that would take over a twentieth of the training time to read keeps its order, since waiting could cost all of its steps.
+**Still open.** A larger stream is shuffled only within each 256 MB. One that would take over a minute or a twentieth of the training time to read keeps its order, since waiting could cost all of its steps.
 So does a loop's loader: the loop may carry a state from batch to batch, and nothing shows whether it does.
 
 **Tried and undone.** In 0b151d5 and 329d9e0 a trainer without a checkpoint drew 1,024 rows from all along its stream, and showed them to the screen and the scales before its first step.

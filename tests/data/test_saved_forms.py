@@ -1,6 +1,7 @@
 """A file as a common program saves it gives the clean file's rows, or a refusal whose remedy works."""
 
 import zipfile
+from contextlib import nullcontext
 from datetime import datetime, timedelta
 from decimal import Decimal
 
@@ -207,3 +208,22 @@ def test_equal_events_of_one_date_are_not_dropped_on_trust(tmp_path):
     with pytest.raises(BadInput, match='duplicates="keep"'):
         read(tmp_path, {"a.csv": lines}, time="time", group="<file>")
     assert len(read(tmp_path, {}, time="time", group="<file>", duplicates="keep")) == 22
+
+
+@pytest.mark.parametrize("end", [",", ",5", f"{stamp(8)},WTG1,run,8,0"])
+def test_a_damaged_line_beside_two_columns_of_words_is_dropped(tmp_path, end):
+    lines = [f"{stamp(n)},WTG1,run,{n},0{end * (n == 7)}" for n in range(30)]
+    assert len(read(tmp_path, {"a.csv": lines}, "time,turbine,state,n,y", missing="drop")) == 29
+
+
+def test_the_column_that_is_named_as_the_time_holds_no_row_names(tmp_path):
+    files = {"a.csv": [f"{stamp(n)};7;{n};" for n in range(30)]}
+    assert numbers(read(tmp_path, files, "Period;y;n", time="Period", missing="drop")) == list(range(30))
+
+
+@pytest.mark.parametrize(("name", "first", "count"), [("%b", 0, 12), ("%Y-%m", 6, 12), ("%b", 11, 3)])
+def test_months_without_a_year_are_read_unless_they_cross_new_year(tmp_path, name, first, count):
+    days = [datetime(2025 + month // 12, month % 12 + 1, 1) for month in range(first, first + count)]
+    files = {f"{day:{name}}.csv": [f"{day:%d.%m.};{n};0"] for n, day in enumerate(days)}
+    with pytest.raises(BadInput, match="has the year too") if first else nullcontext():
+        assert numbers(read(tmp_path, files, time="time", time_format="%d.%m.")) == list(range(12))

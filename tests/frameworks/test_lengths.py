@@ -128,6 +128,13 @@ def test_a_callback_that_overwrites_the_weights_is_refused(site):
         fit(site, max_epochs=3, callbacks=[StochasticWeightAveraging(1e-3)])
 
 
+def test_so_is_one_that_renames_them(site):
+    from lightning.pytorch.callbacks import ModelPruning
+
+    with pytest.raises(BadInput, match="Take ModelPruning out"):
+        fit(site, max_epochs=3, callbacks=[ModelPruning("l1_unstructured")])
+
+
 class Net(torch.nn.Module):
     def __init__(self):
         super().__init__()

@@ -144,3 +144,13 @@ def test_quantization_observers_start_finite_and_keep_their_shapes():
     assert all(torch.as_tensor(values).isfinite().all() for values in state_of(model).values())
     assert any(spec.changes and spec.name.endswith("max_val") for spec in layout.tensors)
     assert not layout.structure.held
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_quantizer_that_is_off_starts_with_known_values():
+    from torch.ao import quantization
+
+    model = nn.Sequential(nn.Linear(8, 40))
+    model.qconfig = quantization.get_default_qat_qconfig("x86")
+    start_observers(quantization.prepare_qat(model, inplace=True).apply(quantization.disable_fake_quant))
+    assert (model[0].weight_fake_quant.scale == 1).all() and not model[0].weight_fake_quant.zero_point.any()

@@ -30,16 +30,20 @@ class Clock:
     def __init__(self, options: Options) -> None:
         self._options, self._lacks = options, _lacks(options.time_format)
         self._last: dict[float, float] = {}  # by group
+        self._openings: dict[float, list[float]] = {}  # likewise: each file's first time, if they lack their year
         self._directions: dict[float, float] = {}  # likewise: a log may have its newest line first
         self._dates: dict[str, dict[float, datetime]] = {form: {} for form in _YEAR_LAST}  # by each format that fits
 
-    def follow(self, times: Times, groups: NDArray[np.float32], *, are_numbers: bool) -> None:
+    def follow(self, times: Times, groups: NDArray[np.float32], *, are_numbers: bool, opens_file: bool) -> None:
         is_known = np.isfinite(times) & np.isfinite(groups)
         times, groups = times[is_known], groups[is_known]
         if are_numbers:
             self._try_as_dates(np.unique(times))
         for group in np.unique(groups).tolist() if self._lacks and not are_numbers else ():
             own, is_sound = times[groups == group], np.ones(len(is_known), bool)
+            if self._lacks == "year" and opens_file and own[0] < 0:
+                self._openings.setdefault(group, []).append(own[0])
+                self._last.pop(group, None)
             steps = np.diff(own, prepend=self._last.get(group, own[0]))
             self._last[group] = own[-1]
             direction = self._directions[group] = self._directions.get(group) or steps[(steps != 0).argmax()]
@@ -49,6 +53,10 @@ class Clock:
 
     def check(self, files: list[Path]) -> None:
         """Once all are read. In a log the days vary more than the years, which tells 230526 from 260523."""
+        for firsts in self._openings.values():  # files such as Apr.csv and Feb.csv are not in the order of time
+            back = -np.diff(firsts)[np.diff(firsts) < 0]
+            if (len(back) and back.min() > HALF_YEAR_S) or (np.diff(sorted(firsts)) > HALF_YEAR_S * 1.5).any():
+                raise BadInput(f'{files[0]}: "{self._options.time}" {_COMES_ROUND.format("year")}.')
         for form, by_number in self._dates.items():
             dates = [date for _, date in sorted(by_number.items())]
             if dates != sorted(dates) and len({each.day for each in dates}) > len({each.year for each in dates}):
@@ -72,4 +80,4 @@ def _lacks(time_format: str | None) -> str | None:
     def has(codes: str) -> bool:
         return time_format is None or any(f"%{code}" in time_format for code in codes)
 
-    return None if has("YyGFDsxc") else "year" if has("dejmbB") else "date"
+    return None if has("YyGFDsxc") else "year" if has("jmbB") else "date"

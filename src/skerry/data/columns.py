@@ -244,7 +244,7 @@ class Converter:
         order = {"time": time, "group": numbers[np.nan_to_num(places, nan=-1).astype(int)], "position": position}
         if options.time:
             with self._column(chunk, options.time, ""):
-                self.clock.follow(time, order["group"], are_numbers=is_number)
+                self.clock.follow(time, order["group"], are_numbers=is_number, opens_file=not self._rows_done)
         if not options.time:  # so only this shows where a row was left out
             nameless = self._nameless_rows + np.cumsum(np.isnan(places))
             self._nameless_rows = int(nameless[-1])

@@ -252,9 +252,10 @@ class _Body:
             ),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(places, pa.string()), check_utf8=False),
         )
+        usual = [column[:MOST_HEAD_LINES].unique()[:50].to_pylist() for column in table.columns if misfits]
         for row in misfits:  # such as every row with an alarm's message, which must not pass for damaged lines
             cells = re.sub(r'"[^"]*"', "", row.text).split(self._header.delimiter)
-            if has_split_text(cells, len(places)):
+            if has_split_text(cells, usual):
                 problem = f"Expected {len(places)} columns, got {row.actual_columns}. {_SPLIT_TEXT}"
                 raise self._fault(block, ("\n" + block).find(f"\n{row.text}\n"), problem)
         is_rare = len(misfits) <= 1 + table.num_rows // 10

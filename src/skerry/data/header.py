@@ -102,6 +102,9 @@ def _may_have_names(rows: list[list[str]], names: list[str], options: Options) -
     rows = [cells for cells in rows if len(cells) > len(names)]
     if column_key(names[-1]) in map(column_key, complete) or not _are_names([cells[0] for cells in rows], names[0]):
         return False
+    is_timed = column_key(names[0]) == column_key(options.time or "")
+    if is_timed and re.match(STAMP, rows[0][0]) and not re.match(STAMP, rows[0][1]):
+        return False
     gaps = _gaps(options)
     shifted = (_read_cells(cells[1:], names, options) for cells in rows)
     return 2 * sum(all(cell in gaps or _fits(cell, words) for cell, words in each) for each in shifted) > len(rows)
@@ -121,13 +124,23 @@ def _fits(cell: str, words: list[str] | None) -> bool:
     return cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
 
 
-def has_split_text(cells: list[str], width: int) -> bool:
-    """Whether a row's surplus cells may be the pieces of a text that has the delimiter in it."""
-    is_padded = all(cell.startswith(" ") for cell in cells[1:])
-    is_word = [bool(re.search(r"[^\W\d]{2}", cell)) and not re.match(STAMP, cell.strip()) for cell in cells]
-    goes_on = [word or (cell.startswith(" ") and not is_padded) for word, cell in zip(is_word, cells, strict=True)]
-    surplus = len(cells) - width
-    return surplus > 0 and any(is_word[at] and all(goes_on[at + 1 : at + 1 + surplus]) for at in range(width))
+def has_split_text(cells: list[str], columns: list[list[str]]) -> bool:
+    """Whether a row is like the sound ones of those `columns`, once some pieces of text are one cell again."""
+    is_padded, surplus = all(cell.startswith(" ") for cell in cells[1:]), len(cells) - len(columns)
+    kinds, usual = list(map(_kind, cells)), [set(map(_kind, column)) for column in columns]
+    goes_on = [_kind(cell) == "text" or (cell.startswith(" ") and not is_padded) for cell in cells]
+    for at in range(len(columns)) if surplus > 0 else ():
+        if kinds[at] == "text" and all(goes_on[at + 1 : at + 1 + surplus]):
+            joined = kinds[: at + 1] + kinds[at + 1 + surplus :]
+            if all(kind in seen or seen == {"gap"} for kind, seen in zip(joined, usual, strict=True)):
+                return True
+    return False
+
+
+def _kind(cell: str) -> str:
+    if (key := column_key(cell)) in GAPS:
+        return "gap"
+    return "text" if re.search(r"[^\W\d]{2}", key) and not re.match(STAMP, key) else "value"
 
 
 def moves_a_name(cells: list[str], names: list[str]) -> bool:

@@ -23,6 +23,7 @@ from skerry.trainer.schedules import children, length_of
 MOST_MANUAL_STEPS = 64  # of optimizers, in one batch
 _REFUSED_CALLBACKS = {
     "StochasticWeightAveraging": "It would overwrite what came from other sites",
+    "ModelPruning": "It would rename the weights in mid-run. State a mask with `project`",
     "LearningRateFinder": "Its trials would count as this site's training",
     "BatchSizeFinder": "Its trials would count as this site's training",
 }

@@ -17,6 +17,9 @@ def start_observers(model: nn.Module) -> nn.Module:
         for module in model.modules():
             if isinstance(quantize := getattr(module, "weight_fake_quant", None), nn.Module):
                 quantize(module.weight)
+                if not getattr(quantize, "fake_quant_enabled", True):  # it has sized these, and not filled them
+                    quantize.get_buffer("scale").fill_(1)
+                    quantize.get_buffer("zero_point").zero_()
         for module in model.modules():
             for bound in module.buffers(recurse=False) if isinstance(module, observers.ObserverBase) else ():
                 bound.nan_to_num_(posinf=0, neginf=0)

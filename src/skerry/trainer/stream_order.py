@@ -14,7 +14,7 @@ import numpy as np
 from skerry.data.nested import size_bytes
 
 MOST_BYTES, UPKEEP_BYTES = 256 << 20, 2048  # that are held at once; and that a batch takes beside its values
-LEAST_WAIT_S, WAIT_SHARE = 5.0, 0.05  # of the training time, for reading those
+LEAST_WAIT_S, MOST_WAIT_S, WAIT_SHARE = 5.0, 60.0, 0.05  # of the training time, for reading those
 
 Batch = TypeVar("Batch")
 
@@ -23,7 +23,7 @@ def mixed(
     batches_from: Callable[[int], Iterator[Batch]], a_pass: int, seed: Sequence[int], training_s: float, start: int
 ) -> Iterator[Batch]:
     """From batch number `start`, a pass at a time if that fits. A stream that is slow or fails goes on in its order."""
-    most_s = max(LEAST_WAIT_S, WAIT_SHARE * training_s)
+    most_s = min(max(LEAST_WAIT_S, WAIT_SHARE * training_s), MOST_WAIT_S)
     with suppress(Exception):  # which reading in order meets again
         count = max(1, min(a_pass, MOST_BYTES // (size_bytes(next(batches_from(0))) + UPKEEP_BYTES)))
         source = batches_from(start - start % count)
