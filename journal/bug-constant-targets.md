@@ -4,7 +4,8 @@
 
 **Cause.** Such rows are the same bytes either way, and nothing recorded what other rows had shown.
 
-**Fix** (f30a0212). A contribution says if its targets had more values than flags can, and the manifest records that and hands it on. The passes go by it, and the next run keeps no class.
+**Fix** (f30a0212). A contribution says if its targets had more values than flags can, and the manifest records that and hands it on. The passes go by it, and the next run keeps no class while its labels have fractions.
+At first it kept none at all, and an independent test lost a fault whose parent had trained on a teacher's chances.
 Until a site has heard a peer, its default loss asks only what both kinds would: no output above a 0, or below a 1.
 
 That loss is not used for longer. With rare faults, all sites that vote may be healthy, and the fleet would then hardly train.

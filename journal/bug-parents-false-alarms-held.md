@@ -26,5 +26,6 @@ A parent that was trained to count all classes alike has more false alarms than 
 
 ## Without gossip
 
-A tester once saw a new class stay at a recall of 1.6 with gossip off. Three months of [the table](table-of-months.md) did not repeat that on 0.9.0. By reading, a site without gossip took any class that it lacked for absent, and held it down in the passes.
-It now reads the fleet's classes from the average's manifest. Test: `test_without_gossip_the_passes_hold_down_no_class_that_another_site_has`.
+A tester once saw a new class stay at a recall of 1.6 with gossip off. Three months of [the table](table-of-months.md) did not repeat that on 0.9.0. By reading, a site without gossip takes any class that it lacks for absent, and holds it down if made rows reach it.
+
+Reading the fleet's classes from the average's manifest was tried, and undone. That record takes a loop's integer flags for the classes 0 and 1, so an absent flag 0 seemed common, and the table lost it: 99 to 40. The record must be mended first.

@@ -36,6 +36,7 @@ The fixed floor also cost other classes 4 points in a month without spikes. Sinc
 **Cause.** A wider column kept its parent's scale if 2% of its rows still lay in the old range. After a change of unit, that holds for any column that comes near 0.
 
 **Fix** (2b8c202d). Those few rows count only if the column's mean has moved, in its own spreads. A unit leaves that alone.
+A column that mostly reads 0 is exempt: an independent test showed that glitches of 999 there passed for a unit, and lost a fault. A new unit in such a column still goes unnoticed.
 
 **Cost.** A column around 0 that is truly 8 times wider in most rows has the same bytes as a new unit, and is again taken for one, as in 0.8.0.
 

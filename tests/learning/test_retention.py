@@ -3,7 +3,6 @@
 import copy
 import pickle
 from functools import cache
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,9 +10,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Inheritance, Taught
-from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
@@ -312,13 +309,6 @@ def test_a_class_is_scarce_once_it_is_far_rarer_than_the_parent_was_taught(taugh
     census = Census(ROWS, 4, taught)
     census.count(np.array([9960.0, 20, 20]), 10_000)
     assert census.scarce.tolist() == scarce
-
-
-def test_without_gossip_the_passes_hold_down_no_class_that_another_site_has():
-    model = train(child_of(parent_of("classes")), "classes", (0, 0.05, 0.05, 0), 10)
-    task = SimpleNamespace(fleet_mix=lambda: FleetMix((0.85, 0, 0.05, 0.05, 0.05)))
-    ClassShift(lambda: task, model, None).adjust(False)
-    assert keeper.census_of(model).scarce.tolist() == [False, True, False, False, False]
 
 
 def test_a_few_rows_of_a_fault_that_the_parent_tells_apart_do_not_end_its_keeping():

@@ -152,3 +152,8 @@ def test_and_one_in_a_column_that_often_rests_near_zero(factor):
     old = torch.rand(1000, 1, generator=torch.Generator().manual_seed(0)).square()
     rows = factor * old.numpy()
     assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.stack([old.mean(0), old.std(0)]).numpy())
+
+
+def test_but_glitches_in_one_that_mostly_reads_zero_are_no_new_unit():
+    rows = 999.0 * (torch.arange(1000)[:, None] < 20).numpy()
+    assert in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from skerry.data.batches import Rows
 from skerry.formats.lineage import Inheritance
 from skerry.formats.manifest import Record, average_manifest
-from skerry.learning.retention.census import Census
-from skerry.learning.retention.keeper import Keeper
+from skerry.learning.recipe import Recipe
+from skerry.learning.retention.keeper import keep
 from skerry.trainer import jobs
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.daemon_link import Stopped
@@ -67,10 +67,16 @@ def test_the_passes_go_by_what_the_other_sites_targets_were(site, theirs, kind):
     assert gradients.objective.kind == kind
 
 
-@pytest.mark.parametrize(("labels", "is_kept"), [(SHARES, False), (FLAGS, True), (0.05 + 0.9 * FLAGS, True)])
-def test_a_target_that_once_varied_is_no_absent_flag_after_months_at_one_value(site, labels, is_kept):
-    plan = site.bundle.plan
-    for month in labels, 0 * labels + labels[5]:
+@pytest.mark.parametrize(
+    ("before", "now", "is_kept"), [(SHARES, 0.3, False), (SHARES, 0.0, True), (0.05 + 0.9 * FLAGS, 0.05, True)]
+)
+def test_a_share_that_once_varied_is_no_absent_flag_after_months_at_one_value(site, before, now, is_kept):
+    """Plain labels may follow a teacher's chances, so those are kept."""
+    plan, labels = site.bundle.plan, torch.full([32], now)
+    for month in before, labels:
         inherited = Inheritance(has_quantities=mix_of(plan, month).are_quantities)
         plan = replace(plan, layout=replace(plan.layout, inherited=inherited))
-    assert Keeper(None, None, Census(1, 1), 0, inherited).is_off != is_kept
+    model = torch.nn.Linear(3, 1)
+    (kept := keep(model, lambda: torch.nn.Linear(3, 1), 400, 1)).inherited = inherited
+    Recipe(model, None).step((torch.randn(32, 3), labels), 0)
+    assert kept.is_off != is_kept

@@ -18,7 +18,6 @@ from skerry.data.batches import Data, for_model, label_counts, shuffled
 from skerry.data.devices import tolerated
 from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.retention.keeper import census_of
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
@@ -62,9 +61,6 @@ class ClassShift:
     def adjust(self, is_wanted: bool) -> Floats | None:
         """Outside the passes. Returns the fleet's mix of classes, if the loss is then adjusted towards that."""
         self._is_wanted, self.is_drawn = is_wanted, False
-        if (census := census_of(self._model)) and not census.recorded:
-            with tolerated():  # meanwhile more classes are kept
-                census.recorded = self._task.fleet_mix().shares
         return self._own.mix.fleet if not self.trouble and is_wanted and self._own else None
 
     @property

@@ -21,7 +21,6 @@ class Census:
     def __init__(self, rows: int, sites: int, taught: Taught = UNRECORDED) -> None:
         self._sites, self._taught = sites, np.array([taught.shares, taught.rows])
         self._sums = np.zeros(0)
-        self.recorded: tuple[float, ...] = ()  # the fleet's shares, once the average's manifest has them
         self._totals = np.array([0.0, rows])  # the rows that were counted, and those that a site has
 
     def count(self, labels: NDArray[np.float64], rows: int) -> None:
@@ -32,7 +31,7 @@ class Census:
 
     @property
     def has_rows(self) -> NDArray[np.bool_]:
-        return np.asarray(self._shares > 0)
+        return np.asarray(self._sums > 0)
 
     @property
     def taught_and_present(self) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
@@ -45,9 +44,7 @@ class Census:
 
     @property
     def _shares(self) -> NDArray[np.float64]:
-        """Without gossip, only the record shows a class that other sites have."""
-        recorded = np.pad(self.recorded, (0, len(self._sums)))[: len(self._sums)]
-        return np.where(self._sums > 0, self._sums / max(self._totals[0], 1), recorded)
+        return np.asarray(self._sums / max(self._totals[0], 1))
 
     @property
     def scarce(self) -> NDArray[np.bool_]:

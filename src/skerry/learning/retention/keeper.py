@@ -105,7 +105,6 @@ class Keeper:
     is_off: bool = False  # as it is for quantities
 
     def __post_init__(self) -> None:
-        self.is_off |= self.inherited.has_quantities
         self._matching: Matching | None = None
         self._twin: Twin | None = None
         self._errors_in_a_row = self._steps = 0
@@ -158,6 +157,9 @@ class Keeper:
         if (labels := labels_in(batch)) is None:
             if self._matching is None or self.inherited.has_classes:
                 self._take_for_quantities()
+            return None
+        if self.inherited.has_quantities and labels.is_floating_point() and labels.nan_to_num().frac().any():
+            self._take_for_quantities()
             return None
         rows = Inputs(call or (for_model(batch[:-1], self.model), {}), len(labels))
         if self._matching is None and len(labels) > 1:

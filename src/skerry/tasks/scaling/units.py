@@ -31,5 +31,7 @@ def in_parents_units(rows: Values, mean: Floats, spread: Floats, given: Floats) 
     ours, theirs = np.abs(mean) / spread + NEAR_ZERO, np.abs(given[0]) / given[1] + NEAR_ZERO
     is_measured = (given[0] != 0) | (given[1] != 1)  # about standard readings get no scale of their own
     reshaped = np.maximum(ours / theirs, theirs / ours)
-    has_calmed, is_stormy = is_measured & (reshaped > OTHER_SHAPE) & most_stay, some_stay & (reshaped > SAME_SHAPE)
+    has_calmed = is_measured & (reshaped > OTHER_SHAPE) & most_stay
+    rests = (rows == 0).sum(0) > MOST * is_read.sum(0)  # so its shape says nothing of the other readings
+    is_stormy = some_stay & (rests | (reshaped > SAME_SHAPE))
     return np.asarray(np.where(STALE_NARROWER * spread < given[1], has_calmed, most_stay | is_stormy))
