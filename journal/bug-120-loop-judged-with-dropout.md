@@ -14,3 +14,5 @@ Recurrent layers stay in training mode with a dropout of 0, since cuDNN has no b
 **Test.** `tests/trainer/test_loop_modes.py`.
 
 **Cost.** One more step for each trainer.
+
+**A regression.** An independent test saw that step fail under gradient checkpointing: the second run saved its tensors into the checkpoint. It now keeps them to itself (`test_trying_the_modes_breaks_no_gradient_checkpoint`).

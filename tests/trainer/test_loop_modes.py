@@ -3,7 +3,9 @@
 import pytest
 import torch
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
+from skerry.trainer.aligning.loop_modes import ScoringModes
 from tests.trainer.test_loop_gradients import BATCHES, drive, gradients_of
 
 
@@ -45,3 +47,10 @@ def test_a_loop_scores_the_model_that_ships(build, given):
     losses = drive(loop, gradients.score(BATCHES), body, torch.optim.SGD(model.parameters()))
     assert not isinstance(model, Recurrent) or model.lstm.dropout == 0.5
     assert losses == pytest.approx([(model.eval()(x) - y).square().mean().item() for x, y in BATCHES])
+
+
+def test_trying_the_modes_breaks_no_gradient_checkpoint():
+    model = nn.Sequential(nn.Linear(4, 4), nn.Tanh(), nn.Linear(4, 1))
+    with (modes := ScoringModes(model)).learning():
+        checkpoint(model, torch.ones(2, 4), use_reentrant=False).sum().backward()
+    assert modes.are_known and model[0].weight.grad.any()

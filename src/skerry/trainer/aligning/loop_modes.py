@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import saved_tensors_hooks
 
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, with_leaves
@@ -59,7 +60,8 @@ def _to_quieten(module: nn.Module, arguments: Any, outputs: Any, *, has_drawn: b
     level = [module]
     while level:
         quiet, (args, kwargs) = {each for top in level for each in top.modules()}, _copied(arguments)
-        with tolerated(), random_state_kept(), _in_eval_mode(quiet):
+        unseen = saved_tensors_hooks(Tensor.detach, lambda saved: saved)  # by a gradient checkpoint around this call
+        with tolerated(), random_state_kept(), _in_eval_mode(quiet), unseen:
             if _form(shipped := module.forward(*args, **kwargs)) == _form(outputs):
                 pairs = zip(leaves(shipped), leaves(outputs), strict=True)
                 is_same = all(torch.equal(a, b) for a, b in pairs if isinstance(a, Tensor))
