@@ -137,6 +137,12 @@ def test_and_for_turbines_that_are_read_apart_and_joined(tmp_path_factory, group
     assert_apart(data, cut_of(as_data(data, "")))
 
 
+def test_joined_parts_of_shuffled_windows_still_withhold_rows(tmp_path_factory):
+    parts = [as_file(log_of(2000, 1), tmp_path_factory.mktemp("log"), window=24, group=None) for _ in range(4)]
+    cut = cut_of(ConcatDataset([Subset(each, torch.randperm(len(each)).tolist()) for each in parts]))
+    assert len(cut.judging) >= 48 and len(cut.untrained) < 0.3 * sum(map(len, parts))
+
+
 @pytest.mark.parametrize("turbines", [1, 6, 40])
 def test_no_window_of_a_file_shares_a_reading_with_one_of_another_use(tmp_path, turbines):
     log = log_of(24_000, turbines)

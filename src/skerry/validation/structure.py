@@ -80,9 +80,10 @@ def structure_of(reader: Reader) -> Structure:
 
 def _files_in(data: object) -> _Files | None:
     if type(data) is Subset and (whole := _files_in(data.dataset)):
-        return whole._replace(
-            columns={name: each[np.asarray(data.indices, int)] for name, each in whole.columns.items()}
-        )
+        rows = np.asarray(data.indices, int)
+        if whole.summary.window and (np.diff(rows) < 0).any():  # gaps go by which windows are neighbours
+            return None
+        return whole._replace(columns={name: each[rows] for name, each in whole.columns.items()})
     if type(data) is ConcatDataset:
         parts = [*filter(None, map(_files_in, data.datasets))]
         return _joined(parts) if len(parts) == len(data.datasets) else None
