@@ -66,6 +66,7 @@ class TaskGradients:
         self.cut = (withholding or Withholding(site)).cut(data)
         self.training_rows = self.cut.training(data)
         self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
+        self._tries = MOST_FAILURES  # only one after all have failed, since the whole fleet's pass waits for them
         self._unjudged: Collection[int] = ()
         self.judging_rows = Subset(data, self.cut.evenly.tolist())
         self.is_stream, self.doubt = isinstance(data, IterableDataset), self.cut.doubt
@@ -132,15 +133,17 @@ class TaskGradients:
             is_sound = are_finite(each for each in gradients if each is not None)
             return None if is_sound and math.isfinite(loss) else NOT_FINITE
 
-        for drawn, batch in islice(draws, MOST_FAILURES):
+        for drawn, batch in islice(draws, self._tries):
             faults = Faults()
             if (cause := cause_of(attempt, batch)) is not None:
                 self.on_error(cause)
                 if (faults := drawn.faults(attempt)) and (rest := drawn.without(faults).batch) is not None:
                     cause = cause_of(attempt, rest)
             if cause is None:
+                self._tries = MOST_FAILURES
                 return math.nan if self._sampled_rows else loss, len(faults)  # no withheld loss to compare it with
         self._model.zero_grad()
+        self._tries = 1
         return None, 0
 
     def usable(self, drawn: Drawn) -> Any:
