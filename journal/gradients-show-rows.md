@@ -1,6 +1,6 @@
 # A gradient shows the rows that an accurate model gets wrong
 
-**Decision:** nothing hides them, and the docs say so. Both cures that we tried cost rare faults much, and neither hid a row well.
+**Decision:** nothing hides them, and the docs say so. Two cures cost rare faults much, and neither hid a row well. Sums under masks would hide one, and cost 2.4 points at best.
 
 A member's gradient reaches the owner of each part unsummed. We had expected `least_rows` to hide a row in it, as it does in a contribution. It does so only while the model is poor.
 A row weighs as much as its error, so the gradient of an accurate classifier is a few rows, however many it was taken on.
@@ -54,3 +54,12 @@ It has one guess for each of 20 messages, so it understates. Each message is a m
 
 So the carried error hides nothing, small groups hide little, and the second and third layers show a row as well as the first. Only a whole cell's sum of nearly every layer would do.
 That costs most of the passes, and the owner could no longer bound [one faulty site](one-faulty-site.md), since it needs each member's length. Nothing was built.
+
+## Sums under masks, on the same bytes
+
+Parts along directions that all members share do add up, so masks could hide them. `shared=6` in `experiments/whole/size.py` tries the best case of that.
+The strongest directions of the cell's true sum are given for free, nothing is rounded, and a value is charged 6 bits, since a masked one must have room for the sum.
+
+On `gearbox` at a width of 128, with 800 passes and 0.77 bits a weight, that scored **96.07, against 98.48** with each member's own factors. Each is one run on seed 1.
+Thirty members' own directions span far more than one shared set. A real protocol would also need a second round in each pass, and another whenever a member fails after masking.
+So it would break the promise of 2 points to keep this one, and it is not built.
