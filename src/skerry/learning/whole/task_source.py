@@ -21,6 +21,7 @@ from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.whole.rows import draws, labels_of
+from skerry.learning.whole.strata import Strata
 from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
@@ -62,6 +63,7 @@ class TaskSource:
         self._is_balanced = metric is not None and metric.name == "balanced_accuracy"
         self._model, self._site = model, site
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
+        self._strata: Strata | None = None
         self._chances: Tensor | None = None
         self._classes: dict[int, int] | None = None
         self._labels: Tensor | None = None
@@ -93,13 +95,16 @@ class TaskSource:
             self._chances = torch.tensor([*steering.worths, 0])[self._labels] if has_worths else None
             sampled = gradients.sampled_draws()
             self._batches = sampled or draws(gradients.training_rows, self._batch_rows, seed, self._chances)
+            if rows < row_count(gradients.training_rows) and not self._is_balanced:
+                self._strata = Strata.of(gradients, self._model, self._batch_rows, self._visit)
         return count * self._batch_rows
 
     def backward(self) -> Generator[Any, None, Loss]:
         yield from ()
         assert self._batches is not None
         try:
-            loss, skipped = self._gradients.next_gradient(self._batches)
+            strata = self._strata
+            loss, skipped = strata.next_gradient() if strata else self._gradients.next_gradient(self._batches)
         except Exception as error:
             self._batches = None  # reading has failed, which may have ended the iterator
             self.on_error(error)
