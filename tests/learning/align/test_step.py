@@ -54,6 +54,15 @@ def test_pure_noise_moves_weights_no_further_in_a_long_run(passes):
     assert 0.1 < descent.weights["matrix"].std() < 0.1 * (1 + AlignSettings().reach)
 
 
+@pytest.mark.parametrize(("passes", "holds"), [(300, False), (1024, False), (6000, True)])
+def test_a_rate_whose_steps_mostly_overshoot_sinks_only_in_a_short_run(passes, holds):
+    block = descent_of().blocks[0]
+    block.units["slope"], first = 1.0, block.rate
+    for slope in [1.0, *[-1.0] * 29] * 10:
+        block.adapt_rate(slope, passes)
+    assert (block.rate >= first) == holds
+
+
 @pytest.mark.parametrize("room_bytes", [0, 400, 4000])
 def test_the_saved_state_fits_its_room_and_carries_the_strongest_directions_first(room_bytes):
     valley = Valley()

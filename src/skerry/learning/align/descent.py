@@ -26,6 +26,7 @@ LONGEST_SIDE = 0.4  # of a pass's values; a tensor with a longer side is cut int
 NEGLIGIBLE = 1e-5  # against the largest tensor's gradient: rounding noise, as in a bias before a norm
 EVEN_PASSES = 10  # ranks start even, and are halfway to following the gains after this many passes
 MOST_RATE_GAIN = 0.4
+SHORT_RUN, MOST_OVERSHOOT = 1024, 0.97  # passes. In a longer run, ever less of the slope need be downhill
 PARTS = "left", "right", "whole", "slope"
 
 
@@ -72,14 +73,16 @@ class Block:
         self.rate, self.gain, *units = numbers
         self.units = {part: unit for part, unit in zip(PARTS, units, strict=True) if not math.isnan(unit)}
 
-    def adapt_rate(self, slope: float) -> None:
+    def adapt_rate(self, slope: float, passes: float) -> None:
         """Hypergradient descent (Baydin et al. 2018): a rate rises while the loss still falls along the last step.
 
-        By itself that is short-sighted, and ends at far too low a rate. So falls of the loss count for more than rises.
+        By itself that is short-sighted, and ends at far too low a rate. So falls of the loss count for more than rises,
+        and the more so the more `passes` the run has: see journal/rates-in-long-runs.md.
         """
         settings, slope = self._settings, max(-2.0, min(2.0, slope / (self.units["slope"] + TINY)))
         gain = min(MOST_RATE_GAIN, settings.rate_gain * math.sqrt(self._waited))
-        change = gain * (slope + settings.overshoot * abs(slope))
+        in_the_long_run = min(MOST_OVERSHOOT, 1 - (1 - settings.overshoot) * SHORT_RUN / max(passes, 1))
+        change = gain * (slope + max(settings.overshoot, in_the_long_run) * abs(slope))
         rate = self.rate * (1 + change) if change > 0 else self.rate / (1 - change)
         self.rate = max(settings.least_rate, rate)
 
@@ -162,7 +165,7 @@ class Descent:
                 unit = block.units.get(part, size or self._typical_unit)
                 block.units[part] = unit + (0.1 if part == "slope" else 0.3) * (size - unit)
             if (slope := parts.pop("slope", None)) is not None:
-                block.adapt_rate(float(slope[0]))
+                block.adapt_rate(float(slope[0]), passes)
             block.rate = min(block.rate, most_rate)
             norm = math.sqrt(math.fsum(spreads[part] * spreads[part] * len(parts[part]) for part in parts))
             block.step(list(parts.values()), norm, pace, self._passes)
