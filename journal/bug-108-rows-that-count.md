@@ -21,7 +21,8 @@ A batch that is a dataclass counted as one row, so no site scored the model. Its
 
 A third, found by an independent test of loops: the rows of all calls of the model were added up, so a loss with four noised views counted each labelled row four times.
 Now a call counts for the views that it stacks, and calls add up only by rows that are, value for value, the batch's own. The largest call alone was not chosen, since a loss that goes row by row would count one row a batch.
-A loss that both picks and changes rows for each call counts too few, which can only refuse a small site.
+An independent test of that fix found that a loss which shifts its rows and then deals them out by turbine counted one turbine's, so that no site judged. Calls that together have exactly the batch's length now add up too.
+That counts too many in a batch where the views of its labelled rows happen to fill it. A loss that drops, changes and deals out rows still counts too few.
 
 **What remains.** A loop's loss is not tried. One that masks by a code of its own is believed, and one that also learns from rows labelled -100 needs `least_rows` labelled ones (`test_a_loops_rows_count_if_its_loss_uses_them`).
  A pass takes `least_rows` rows whether or not they have targets, which adds to [what gradients show](gradients-show-rows.md). No fix for that was tried here.

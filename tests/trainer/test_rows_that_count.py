@@ -207,6 +207,7 @@ CALLS = {
     "picked and noised": lambda x, y: [(x[y >= 0] + view, y[y >= 0]) for view in (1, 2)],
     "row by row": lambda x, y: zip(x.split(1), y.split(1), strict=True),
     "class by class": lambda x, y: [(x[y == each], y[y == each]) for each in (0, 1)],
+    "shifted, by group": lambda x, y: zip((x + 0.5).split([5, 5, 6]), y.split([5, 5, 6]), strict=True),
     "twice in one call": lambda x, y: [(torch.cat([x, x + 1]), torch.cat([y, y]))],
 }
 
