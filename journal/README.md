@@ -558,4 +558,32 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 ## Bugs and decisions of 0.10.0
 
+- [Bug 118 again: times in the wrong order, shifted columns, and rows that came or went](bug-118-times-and-row-names.md)
+- [A mended schedule was ignored, a callback ended a site, and a restart repeated epochs](bug-120-mended-schedules-and-callbacks.md)
 - [`plan` accepted a budget that left aligning out (bug 123)](bug-123-plans-without-aligning.md)
+- [A minority of clocks that were ahead began the merge at once](bug-clocks-ahead-begin-the-merge.md)
+- [Targets that never vary were taken for flags](bug-constant-targets.md)
+- [A contributor that never got the model was given no parent](bug-contributor-without-the-parent.md)
+- [A damaged `bundle.json` was believed, and a wrong bundle deleted earlier runs](bug-damaged-or-wrong-bundle.md)
+- [A dead keeper's mates send 3.95 copies, where a test asked for 3.9](bug-dead-keepers-copies.md)
+- [One hung disk held up the whole merge](bug-hung-disk.md)
+- [A site that was left out for wrong data judged the seal once it had forgotten that](bug-left-out-site-judges.md)
+- [A month with nothing new ends below its parent](bug-month-ends-below-its-parent.md)
+- [After whole passes, one finished neighbour could not serve a latecomer](bug-one-neighbour-was-not-enough.md)
+- [A parent's false alarms could not be unlearned](bug-parents-false-alarms-held.md)
+- [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
+- [Quantisation-aware training that began in floats could not start](bug-qat-that-begins-in-floats.md)
+- [Repeating a `finish` that came too late to move the cutoff ended aligning](bug-repeated-late-finish-ends-aligning.md)
+- [Restarts and resets were paid for in bytes](bug-restarts-run-dry.md)
+- [A salvage misjudged the sites that it goes without](bug-salvage-and-its-lost-sites.md)
+- [`salvage` crashed on a roster with a poor site](bug-salvage-with-a-poor-site.md)
+- [Figures of the scorecard that were false, or missing](bug-scorecard-figures.md)
+- [The seal gave up on a site whose link had long healed](bug-seal-misses-a-healed-link.md)
+- [The learning simulator did not decide as real nodes do](bug-simulated-seal-differs.md)
+- [An overloaded fleet spent its last passes' bytes on spare copies](bug-spare-totals-in-an-overload.md)
+- [Moderate spikes, or a smaller unit, lost an absent fault](bug-spikes-drag-a-kept-fault-down.md)
+- [A trainer that was starting again counted as lost, and the seal dropped all passes](bug-starting-trainer-counts-as-lost.md)
+- [A latitude that the model had no use for got a task refused](bug-useless-latitude-refused.md)
+- [Sites that bring a far code late still get no vote on the scales](late-sites-and-scales.md)
+- [The table of months](table-of-months.md)
+- [The one limit of the byte cap](what-a-lost-disk-forgets.md)
