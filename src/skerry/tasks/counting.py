@@ -140,7 +140,7 @@ def _rows_with_gradient(loss: Loss, model: nn.Module, batch: Any, make_up: Calla
 
 
 def _different_rows(batch: Any, inputs: Mapping[int, Any], used: Sequence[Tensor]) -> int:
-    """Calls may get the same rows again, perhaps noised. So only unchanged rows add up, or a batch that is dealt out."""
+    """Calls may get the same rows again, perhaps noised. So only unchanged rows add up, or a batch dealt out."""
     if sum(map(len, used)) == rows_in(batch):
         return sum(int(each.sum()) for each in used)
     places = set[int]()
