@@ -53,7 +53,7 @@ class Strata:
 
     def next_gradient(self) -> tuple[float | None, int]:
         """As that of `TaskGradients`."""
-        sums, total, skipped = dict[Tensor, Tensor](), 0.0, 0
+        sums, total, skipped = dict[nn.Parameter, Tensor](), 0.0, 0
         for draws, share in zip(self._draws, self._shares, strict=True):
             loss, faults = self._gradients.next_gradient(draws)
             total, skipped = total + share * (loss or 0.0), skipped + faults
