@@ -61,6 +61,16 @@ def restore(folder):
     shutil.copytree(folder / "backup", folder / "authority")
 
 
+def test_an_authority_from_a_backup_keeps_the_address_of_a_site_that_came_and_went(tmp_path):
+    provision(tmp_path, "january", "abcd")
+    shutil.copytree(tmp_path / "authority", tmp_path / "backup")
+    given = provision(tmp_path, "january", "abcde")
+    provision(tmp_path, "january", "abcd")
+    restore(tmp_path)
+    assert provision(tmp_path, "january", "abcdg")["g"] != given["e"]
+    assert provision(tmp_path, "january", "abcde") == given
+
+
 def test_a_backup_from_before_the_overlay_founds_no_second_one(tmp_path):
     provision(tmp_path, "january", "abcd")
     configs = {path: path.read_bytes() for path in tmp_path.rglob("nebula.yml")}

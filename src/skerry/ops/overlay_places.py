@@ -30,12 +30,17 @@ class Places:
     by_name: dict[str, int]  # of every site that ever had one
 
     @classmethod
-    def of(cls, fleet: Fleet, table: OverlayTable, observer: Path) -> Self:
-        """The `observer`'s bundle knows the sites that have joined since the authority's last backup."""
+    def of(cls, fleet: Fleet, table: OverlayTable, observer: Path, bundles: Path) -> Self:
+        """Of sites that have joined since the authority's last backup, the `observer`'s bundle knows the present ones.
+
+        Those that have left again are known by their own `bundles`.
+        """
         path, issued = _path(fleet), {key.host for key in issued_keys(overlay_folder(fleet))}
         by_name = read_json(path, dict[str, int]) if path.exists() else _by_rows(fleet) if issued else {}
-        held = set(by_name.values())
-        by_name = {name: place for name, place in _given_in(observer, table) if place not in held} | by_name
+        for folder in (observer, *sorted(bundles.glob("*"))):
+            if folder == observer or folder.name not in by_name:
+                held = set(by_name.values())
+                by_name = {name: place for name, place in _given_in(folder, table) if place not in held} | by_name
         held = set(by_name.values())
         free = (place for place in count() if place not in held and table.site_address(place)[0] not in issued)
         try:
@@ -54,9 +59,9 @@ def _path(fleet: Fleet) -> Path:
     return overlay_folder(fleet) / "places.json"
 
 
-def _given_in(observer: Path, table: OverlayTable) -> Iterator[tuple[str, int]]:
+def _given_in(folder: Path, table: OverlayTable) -> Iterator[tuple[str, int]]:
     with suppress(BadInput, ValueError):  # there is none, or it is from before the overlay
-        bundle, first = Bundle.open(observer), int(IPv4Address(table.site_address(0)[0]))
+        bundle, first = Bundle.open(folder), int(IPv4Address(table.site_address(0)[0]))
         for site, (host, _) in zip(bundle.plan.sites, bundle.addresses, strict=True):
             if (address := IPv4Address(host)) in table.network and int(address) >= first:
                 yield site.name, int(address) - first

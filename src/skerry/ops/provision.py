@@ -153,7 +153,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
             f'--out: {out} holds "{salvage}", which salvages this run. To mend its addresses or keys, set name = '
             f'"{salvage}" in the fleet file. For bundles of the stuck run, choose another --out'
         )
-    if places := fleet.overlay and Places.of(fleet, fleet.overlay, observer_folder(out)):
+    if places := fleet.overlay and Places.of(fleet, fleet.overlay, observer_folder(out), out / SITES_DIR):
         fleet = places.fleet
     listed = {site.name: site for site in fleet.sites}
     if absent := [site.name for site in plan.sites if site.name not in listed]:
