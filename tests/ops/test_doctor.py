@@ -106,6 +106,20 @@ def test_doctors_answer_each_other_and_record_what_they_sent(project):
     assert all(2000 < DoctorUsage(project.site(name)).owed_bytes() < 48_000 for name in SITES)
 
 
+def test_a_site_of_a_stopped_fleet_is_healthy_also_past_the_deadline(project, monkeypatch):
+    project.provision()
+    north = project.bundle("north")
+    overdue_s = north.plan.start_unix_s + north.plan.duration_s + 1
+    monkeypatch.setattr("skerry.ops.probe.time", SimpleNamespace(time=lambda: overdue_s, monotonic=time.monotonic))
+    assert probe(north).startswith("clock: ")  # it has never been in this run
+    project.start("north")
+    project.await_event("north", "started")
+    assert probe(north).startswith("peers: ")
+    project.stop("north")
+    assert probe(north) == ""
+    assert probe(Bundle.open(project.observer)).startswith("peers: ")
+
+
 def test_an_unreachable_peer_is_named(project):
     project.provision()
     found = probe(*map(project.bundle, SITES[:3]))

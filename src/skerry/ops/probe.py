@@ -35,7 +35,7 @@ from skerry.net.transport import Parcel, Refusal, Unreachable
 from skerry.ops.doctor_limit import DoctorLimit
 from skerry.ops.finding import Finding
 from skerry.ops.observer import observing
-from skerry.ops.overview import WRONG_CLOCK_S
+from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 PARENT_SLACK = 1.25  # neighbours gossip while they send it
@@ -167,8 +167,9 @@ class _Probe:
     def _judge(self, silent: dict[int, str], asked: int) -> list[Finding]:
         if not silent:
             return [Finding("peers", "ok", f"all {asked} answer, with the same model and plan")]
-        plan = self._bundle.plan
-        nobody_yet = list(silent.values()).count(NOT_LISTENING) == asked and time.time() < plan.start_unix_s
+        bundle = self._bundle
+        may_be_first = time.time() < bundle.plan.start_unix_s or not (bundle.index == OBSERVER or bundle.is_occupied)
+        nobody_yet = list(silent.values()).count(NOT_LISTENING) == asked and may_be_first  # also after an upgrade
         groups: dict[str, list[str]] = defaultdict(list)
         for peer, reason in silent.items():
             reason = "nothing listens there; start `skerry node` or `doctor`" if reason == NOT_LISTENING else reason
@@ -223,7 +224,8 @@ def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
         )
     if now_s > bundle.plan.start_unix_s + bundle.plan.duration_s:
         remedy = "set it if that is wrong. An overdue run goes on once its nodes are started"
-        return Finding("clock", "failed", f"it says {format_time(now_s)}, after the run's deadline; {remedy}")
+        detail = f"it says {format_time(now_s)}, after the run's deadline; {remedy}"
+        return Finding("clock", "not checked" if own_snapshot(bundle) else "failed", detail)
     return Finding("clock", "not checked", f"it says {format_time(now_s)}, and no peer answered to compare it with")
 
 
