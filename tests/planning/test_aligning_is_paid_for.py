@@ -1,12 +1,14 @@
 """Bug 123: a budget that leaves aligning out cost a small model 40 points, and `plan` accepted it."""
 
 import re
+from dataclasses import replace
 
 import pytest
 from torch import nn
 
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
+from skerry.fleet.units import parse_budget
 from skerry.planning.planner import make_plan
 from skerry.tasks.model import layout_of
 from tests.fleets import write_fleet
@@ -46,3 +48,29 @@ def test_every_duration_either_holds_aligning_or_is_refused_with_one_that_does(p
     except BadInput as refusal:
         found = plan("8 models", 8, 2000, re.search(r"at least (.+?)\.( |$)", str(refusal))[1])
     assert found.align
+
+
+@pytest.mark.parametrize(
+    ("sites", "poor", "duration", "sections"),
+    [
+        (8, 0.4, "6h", {}),
+        (16, 0.1, "2 min", {"overlay": {"relays": ["relay.example:4242"]}}),
+        (64, 0.3, "72h", {"overlay": {"relays": ["relay.example:4242"]}}),
+        (8, 0.9, "720h", {"merge": {"turns": "whole", "cell_size": 4}}),
+    ],
+)
+def test_one_refusal_names_all_that_an_uneven_roster_needs(tmp_path, sites, poor, duration, sections):
+    layout = layout_of(nn.Sequential(nn.Linear(400, 200), nn.ReLU(), nn.Linear(200, 10)))
+
+    def planned(first, second, duration):
+        fleet = load_fleet(write_fleet(tmp_path, sites, duration, run={"budget": "20 MB"}, **sections))
+        own = [
+            replace(site, budget=parse_budget(text))
+            for site, text in zip(fleet.sites[:2], (first, second), strict=True)
+        ]
+        return make_plan(replace(fleet, sites=(*own, *fleet.sites[2:])), layout, "", None)
+
+    with pytest.raises(BadInput, match="the budget of site-0, site-1: ") as refusal:
+        planned(f"{poor} MB", f"{poor / 2} MB", duration)
+    budget, *longer = re.findall(r"at least ([\d.]+ \w+)", str(refusal.value))
+    assert planned(budget, budget, *longer or [duration]).align

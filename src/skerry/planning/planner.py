@@ -3,7 +3,9 @@
 import bisect
 import dataclasses
 import math
+import statistics
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -11,10 +13,10 @@ from skerry.errors import BadInput
 from skerry.fleet.cells import FEWEST_SITES
 from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import check_one_relay
-from skerry.fleet.units import format_bytes, format_duration
+from skerry.fleet.units import format_bytes, format_duration, list_names
 from skerry.formats.layout import Layout
 from skerry.formats.plan import LEAST_OBSERVER_BYTES, Plan
-from skerry.planning.billing import own_sendable_bytes, sendable_bytes, with_billing
+from skerry.planning.billing import overlay_bytes, own_sendable_bytes, sendable_bytes, with_billing
 from skerry.planning.buffers import check_buffers_fit, settles
 from skerry.planning.choice import chosen
 from skerry.planning.compute import plan_updates
@@ -26,7 +28,11 @@ from skerry.planning.request import PlanRequest, request_of
 LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
 LEAST_ROUNDS = 16  # and of gossip's rounds
 LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
-RAISE, MOST_RAISES = 1.04, 60  # in which a refusal looks for the budget or the duration that aligning needs
+# A refusal tries these in turn, since more gossip trains a larger core, whose commit can leave aligning too little.
+RAISES = *(1.04**step for step in range(20)), *(2.2 * 1.15**step for step in range(40))
+MOST_ROUNDS = 2
+
+_View = Callable[[PlanRequest], PlanRequest]
 
 
 def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
@@ -44,17 +50,18 @@ def plan_for(request: PlanRequest) -> Plan:
 
 
 def _aligning_plan(request: PlanRequest) -> Plan:
-    plan = plan_for(request) if (option := _poorest_option(request)).fits else None
-    problem = "" if plan and plan.align else _refusal(request, option, aligning=True)
-    if problem or not plan:
-        raise BadInput(problem)
-    return plan
+    is_whole = request.turns == "whole"
+    if is_whole and len(request.cells) < 2:
+        return plan_for(request)  # which refuses
+    if (_aligns(request) if is_whole else _poorest_option(request).fits) and (plan := plan_for(request)).align:
+        return plan
+    raise BadInput(_refusal(request, _enough_to_align(request)))
 
 
 def _plan_as_asked(request: PlanRequest) -> Plan:
     option = _poorest_option(request)
     if not option.fits:
-        raise BadInput(_refusal(request, option))
+        raise BadInput(_refusal(request, _enough_to_merge(request)))
     option = _for_the_usual_site(request) or option
     if request.align and request.turns == "whole" and not option.plan.align:
         raise BadInput(f'merge.turns: {_whole_problem(request)}, or set turns = "auto"')
@@ -84,12 +91,12 @@ def _option(request: PlanRequest, budget_bytes: int, bits: float | None) -> Opti
 
 
 def _poorest_option(request: PlanRequest) -> Option:
-    return _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
+    return _option(request, _least_bytes(request), _bits(request))
 
 
 def _for_the_usual_site(request: PlanRequest) -> Option | None:
     """More gossip trains a larger core, whose commit costs every site more. So the poorest may allow only less."""
-    poorest_bytes = min(site.budget_bytes for site in request.sites)
+    poorest_bytes = _least_bytes(request)
 
     def bearable(budget_bytes: int) -> Option | None:
         if not (option := _option(request, budget_bytes, _bits(request))).fits:
@@ -124,19 +131,21 @@ def _bits(request: PlanRequest) -> float | None:
     return None if request.precision == "lossless" else request.precision
 
 
-def _refusal(request: PlanRequest, option: Option, *, aligning: bool = False) -> str:
-    problems, poorest_bytes = [], min(site.budget_bytes for site in request.sites)
-    if option.spare_bytes < 0 or (aligning and _aligning_bytes(request, poorest_bytes)):
-        problems.append(_budget_problem(request, option.plan.merge.bits, aligning))
-    least_s = (aligning and _aligning_s(request, option.least_duration_s)) or option.least_duration_s
-    if least_s > request.duration_s:
+def _refusal(request: PlanRequest, enough: PlanRequest) -> str:
+    problems, merges = [], _poorest_option(request).fits
+    if _least_bytes(enough) > _least_bytes(request):
+        problems.append(_budget_problem(request, _least_bytes(enough)))
+    if enough.duration_s > request.duration_s:
         slowest = min(request.sites, key=lambda site: min(site.up_bytes_s, site.down_bytes_s))
         problems.append(
             f"run.duration: {format_duration(request.duration_s)} is too short to train and then merge over a link of"
             f" {format_bytes(min(slowest.up_bytes_s, slowest.down_bytes_s))}/s."
-            f" Make it at least {format_duration(_rounded_up(least_s))}."
+            f" Make it at least {format_duration(_rounded_up(enough.duration_s))}."
         )
-    if problems and option.fits:
+    problems = problems or ["run.budget and run.duration leave no room for aligning. Raise both by far."]
+    if merges and request.turns == "whole":
+        problems.append('Or set turns = "auto" under [merge], whose passes may need less.')
+    elif merges:
         problems.append(
             "Or set align = false under [merge] to take the plain average, which can be useless if sites' data differ."
         )
@@ -150,27 +159,30 @@ def _whole_problem(request: PlanRequest) -> str:
             f"Set cell_size = {sites // 2}" if sites >= 2 * FEWEST_SITES else f"Use {2 * FEWEST_SITES} sites or more"
         )
         return f"whole passes go from cell to cell, and these {sites} sites form only one. {remedy}"
-    if _option(_unhurried(request), request.usual_budget_bytes, _bits(request)).plan.align:
+    if _aligns(_unhurried(request)):
         return f"too few whole passes fit the time. Raise {'merge.align_time' if request.align_s else 'run.duration'}"
-    return "the budget pays for too few whole passes. Raise run.budget"
+    is_usual_enough = _aligns(_unhurried(_with_at_least(request, request.usual_budget_bytes)))
+    place = _budgets_below(request, request.usual_budget_bytes) if is_usual_enough else "run.budget"
+    return f"the budget pays for too few whole passes. Raise {place}"
 
 
-def _budget_problem(request: PlanRequest, bits: float | None, aligning: bool) -> str:
-    poorest = min(request.sites, key=lambda site: site.budget_bytes)
-    least_bytes = bisect.bisect_left(
-        range(2**50), True, poorest.budget_bytes, key=lambda budget: _option(request, budget, bits).spare_bytes >= 0
-    )
-    is_common = all(site.budget_bytes == poorest.budget_bytes for site in request.sites)
-    place = "run.budget" if is_common else f"the budget of {poorest.name}"
+def _budget_problem(request: PlanRequest, least_bytes: int) -> str:
+    bits = (option := _poorest_option(request)).plan.merge.bits
     merge = "a lossless merge" if bits is None else f"a merge in {bits:g} bits"
     gossip = f" and {format_bytes(request.gossip_bytes)} of gossip" if request.gossip_bytes else " and a useful model"
-    needs = "aligning" if least_bytes == poorest.budget_bytes else merge + gossip
-    least_bytes = (aligning and _aligning_bytes(request, least_bytes)) or least_bytes
+    needs = merge + gossip if option.spare_bytes < 0 else "aligning"
     return (
-        f"{place}: {format_bytes(poorest.budget_bytes)} cannot pay for {needs}."
+        f"{_budgets_below(request, least_bytes)}: {format_bytes(_least_bytes(request))} cannot pay for {needs}."
         f" Make it at least {format_bytes(_rounded_up(least_bytes))}"
         f" ({_rounded_up(least_bytes / request.layout.model_bytes):g} models)."
     )
+
+
+def _budgets_below(request: PlanRequest, least_bytes: int) -> str:
+    poor = [site for site in request.sites if site.budget_bytes < least_bytes]
+    common_bytes = statistics.mode(sorted((site.budget_bytes for site in request.sites), reverse=True))
+    others = list_names([site.name for site in poor if site.budget_bytes != common_bytes])
+    return " and ".join(["run.budget"] * (common_bytes < least_bytes) + [f"the budget of {others}"] * bool(others))
 
 
 def _must_align(request: PlanRequest) -> bool:
@@ -178,34 +190,71 @@ def _must_align(request: PlanRequest) -> bool:
     return request.align and not (request.gossip_bytes or request.precision) and request.align_s is None
 
 
-def _aligning_bytes(request: PlanRequest, budget_bytes: int) -> int | None:
-    """The larger budget that aligning needs, if it needs one."""
-    if _aligns(_unhurried(request), budget_bytes):
-        return None
-    return _raised(budget_bytes, lambda each: _aligns(_unhurried(request), each))
+def _enough_to_merge(request: PlanRequest) -> PlanRequest:
+    def pays(budget_bytes: int) -> bool:
+        return _option(request, budget_bytes, _bits(request)).spare_bytes >= 0
+
+    least_bytes, least_s = _least_bytes(request), _poorest_option(request).least_duration_s
+    least_bytes = least_bytes if pays(least_bytes) else bisect.bisect_left(range(2**50), True, least_bytes, key=pays)
+    return _lasting(_with_at_least(request, least_bytes), max(request.duration_s, least_s))
 
 
-def _aligning_s(request: PlanRequest, least_s: float) -> int | None:
-    """And the longer duration."""
-    budget_bytes, start_s = request.usual_budget_bytes, max(least_s, request.duration_s)
-    if _aligns(request, budget_bytes) or not _aligns(_unhurried(request), budget_bytes):
-        return None
-    return _raised(start_s, lambda each: _aligns(dataclasses.replace(request, duration_s=each), budget_bytes))
+def _enough_to_align(request: PlanRequest) -> PlanRequest:
+    """A larger budget can take longer to merge, and a longer run pays more for its overlay. So this may go round."""
+
+    def works(tried: PlanRequest, view: _View) -> bool:
+        least_bytes, least_s = _least_bytes(tried), tried.duration_s
+        printed = _with_at_least(request, least_bytes, _rounded_up(least_bytes))
+        printed = _lasting(printed, _rounded_up(least_s)) if least_s > request.duration_s else printed
+        return _aligns(view(tried)) and _aligns(view(printed))
+
+    def richer(start: PlanRequest, view: _View) -> PlanRequest:
+        tried = (_with_at_least(start, math.ceil(_least_bytes(start) * each)) for each in RAISES)
+        return next((each for each in tried if works(each, view)), start)
+
+    def longer(start: PlanRequest) -> PlanRequest:
+        tried = (_lasting(start, start.duration_s * each) for each in RAISES)
+        return next((each for each in tried if works(each, partial(_with_overlay_paid, start))), start)
+
+    enough = richer(_enough_to_merge(request), _unhurried)
+    for _ in range(MOST_ROUNDS):
+        if works(enough := richer(longer(enough), _as_it_is), _as_it_is):
+            return enough
+    return _enough_to_merge(request)
 
 
-def _aligns(request: PlanRequest, budget_bytes: float) -> bool:
-    option = _option(request, round(budget_bytes), _bits(request))
-    return option.fits and bool(option.plan.align)
+def _aligns(request: PlanRequest) -> bool:
+    option = _poorest_option(request)
+    return option.fits and bool((_for_the_usual_site(request) or option).plan.align)
 
 
-def _raised(amount: float, is_enough: Callable[[float], bool]) -> int | None:
-    """Tried in turn, since more gossip trains a larger core, whose commit can again leave aligning too little."""
-    larger = (math.ceil(amount * RAISE**step) for step in range(1, MOST_RAISES))
-    return next((each for each in larger if is_enough(each) and is_enough(_rounded_up(each))), None)
+def _least_bytes(request: PlanRequest) -> int:
+    return min(site.budget_bytes for site in request.sites)
+
+
+def _with_at_least(request: PlanRequest, least_bytes: int, raised_bytes: float = 0) -> PlanRequest:
+    raised = partial(msgspec.structs.replace, budget_bytes=round(raised_bytes) or least_bytes)
+    sites = (raised(site) if site.budget_bytes < least_bytes else site for site in request.sites)
+    return dataclasses.replace(request, sites=tuple(sites))
+
+
+def _lasting(request: PlanRequest, duration_s: float) -> PlanRequest:
+    return dataclasses.replace(request, duration_s=duration_s)
+
+
+def _as_it_is(request: PlanRequest) -> PlanRequest:
+    return request
+
+
+def _with_overlay_paid(shorter: PlanRequest, request: PlanRequest) -> PlanRequest:
+    """As in the `shorter` run, so that more time costs no bytes."""
+    billed_bytes = overlay_bytes(shorter) * (2 if request.billing == "both" else 1)
+    sites = (msgspec.structs.replace(site, budget_bytes=site.budget_bytes - billed_bytes) for site in request.sites)
+    return dataclasses.replace(request, sites=tuple(sites), relays=0)
 
 
 def _unhurried(request: PlanRequest) -> PlanRequest:
-    return dataclasses.replace(request, duration_s=1000 * request.duration_s, align_s=None)
+    return dataclasses.replace(_with_overlay_paid(request, request), duration_s=1000 * request.duration_s, align_s=None)
 
 
 def _rounded_up(amount: float) -> float:
