@@ -58,3 +58,22 @@ async def test_an_earlier_runs_handler_can_tell_its_observer_from_its_sites(tmp_
         await fleet.start(1, plan=replace(fleet.plan, name="next"), earlier_runs={fleet.plan.digest: name_caller})
         for index in 0, OBSERVER:
             assert int(await (await fleet.start(index)).ask(1)) == index
+
+
+@pytest.mark.parametrize("replaced", [0, OBSERVER])
+@on_loop
+async def test_a_retirement_ends_the_old_keys_connection_to_an_earlier_run_and_no_other(tmp_path, replaced):
+    async def answer_latecomer(_, request):
+        return Parcel(request, Purpose.EARLIER_RUN)
+
+    async with fleet_of(tmp_path, sites=3) as fleet:
+        present = replace(fleet.plan, name="next")
+        await fleet.start(1, plan=present, earlier_runs={fleet.plan.digest: answer_latecomer})
+        old, other = await fleet.start(replaced), await fleet.start(2)
+        assert await old.ask(1) and await other.ask(1)
+        fleet.authority.replace(fleet.identity(replaced).name)
+        await (await fleet.start(replaced, plan=present, listen=False)).ask(1)
+        with pytest.raises(Unreachable):
+            await old.ask(1)
+        assert other.connections
+        assert await (await fleet.start(replaced, listen=False)).ask(1)

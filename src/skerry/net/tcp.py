@@ -250,7 +250,7 @@ class TcpTransport:
         if info.earlier_plan:
             answer, index_then = self._earlier_runs[info.earlier_plan], peer
             peer, settings = _LATECOMER, replace(settings, handler=lambda _, request: answer(index_then, request))
-        fresh = Connection(stream, peer, self._handshakes.name_of(peer), info, settings)
+        fresh = Connection(stream, peer, info.earlier_name or self._handshakes.name_of(peer), info, settings)
         for older in self._connections.setdefault(peer, []):
             if fresh.process is None or older.process is None:
                 continue
@@ -277,7 +277,7 @@ class TcpTransport:
             self._apply_retirements(connection)
 
     def _apply_retirements(self, connection: Connection) -> None:
-        if connection.peer != _LATECOMER and connection.generation < self.generations.least(connection.name):
+        if connection.generation < self.generations.least(connection.name):
             connection.close("its machine has been replaced")
         elif self._listens and connection.process is not None:
             connection.tell_of_keys(self.generations.by_index())

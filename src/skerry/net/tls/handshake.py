@@ -40,6 +40,7 @@ class PeerInfo(NamedTuple):
     frames: list[Frame]  # that came right behind the greeting
     earlier_plan: str | None = None  # the digest of the earlier run that the peer is still in
     told: dict[int, int] | None = None  # the generations in our own greeting
+    earlier_name: str | None = None  # that of its certificate, with `earlier_plan`
 
 
 class Handshakes:
@@ -104,7 +105,7 @@ class Handshakes:
         self._generations.meet(name, generation)
         theirs = own.check(greeting)
         if earlier_plan:  # the roster may have changed since, so its index says nothing
-            return PeerInfo(None, 0, frames, earlier_plan)
+            return PeerInfo(None, generation, frames, earlier_plan, earlier_name=name)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
         process = None if peer in (*OBSERVERS, self.index) else self._hear(name, generation, theirs)
