@@ -6,6 +6,7 @@ from typing import TypeGuard
 
 BAD_INPUT_STATUS = 2
 EXCLUDED_STATUS = 3  # the site holds the final model, but is not in it
+NO_MODEL_STATUS = 4  # the run is over, and every site was excluded
 _OF_THE_INPUT = {  # errors that only the user can mend. A damaged archive can ask for an invalid seek
     *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG),
     *(errno.EACCES, errno.EPERM, errno.EINVAL, errno.ESPIPE),
@@ -25,6 +26,10 @@ class QuotingError(BadInput):
 
 class RunFailed(Exception):
     """The input was fine, but the job could not be done. Exit status 1."""
+
+
+class NoModel(RunFailed):
+    """No restart can change how the run has ended. Exit status 4."""
 
 
 def _is_of_disk(error: BaseException | None) -> TypeGuard[OSError]:
@@ -49,4 +54,6 @@ def shareable(error: Exception) -> str:
 
 def exit_status(error: Exception) -> int:
     """Whatever goes wrong in a task's code is blamed on it, but a disk's error is not its fault."""
+    if isinstance(error, NoModel):
+        return NO_MODEL_STATUS
     return BAD_INPUT_STATUS if isinstance(error, BadInput) and not _is_of_disk(error.__cause__) else 1

@@ -35,7 +35,7 @@ def test_the_unit_restarts_neither_an_excluded_site_nor_bad_input(project):
     unit = configparser.ConfigParser()
     unit.read(project.site("north") / "skerry.service")
     assert unit["Service"]["Restart"] == "on-failure"
-    assert unit["Service"]["RestartPreventExitStatus"].split() == ["2", "3"]
+    assert unit["Service"]["RestartPreventExitStatus"].split() == ["2", "3", "4"]
 
 
 @pytest.mark.skipif(not can_grant(), reason="needs user namespaces and util-linux")

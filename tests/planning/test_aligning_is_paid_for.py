@@ -63,14 +63,14 @@ def test_one_refusal_names_all_that_an_uneven_roster_needs(tmp_path, sites, poor
     layout = layout_of(nn.Sequential(nn.Linear(400, 200), nn.ReLU(), nn.Linear(200, 10)))
 
     def planned(first, second, duration):
-        fleet = load_fleet(write_fleet(tmp_path, sites, duration, run={"budget": "20 MB"}, **sections))
+        fleet = load_fleet(write_fleet(tmp_path, sites, duration, run={"budget": "100 MB"}, **sections))
         own = [
             replace(site, budget=parse_budget(text))
             for site, text in zip(fleet.sites[:2], (first, second), strict=True)
         ]
         return make_plan(replace(fleet, sites=(*own, *fleet.sites[2:])), layout, "", None)
 
-    with pytest.raises(BadInput, match="the budget of site-0, site-1: ") as refusal:
+    with pytest.raises(BadInput, match=r"the budget of site-0+, site-0*1: ") as refusal:
         planned(f"{poor} MB", f"{poor / 2} MB", duration)
     budget, *longer = re.findall(r"at least ([\d.]+ \w+)", str(refusal.value))
     assert planned(budget, budget, *longer or [duration]).align

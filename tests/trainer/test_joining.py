@@ -107,6 +107,24 @@ def test_a_loop_hears_that_there_is_no_model_while_its_daemon_stays_for_a_lateco
             site.clean_up()
 
 
+def lets_that_through(path):
+    model = task.build_model()
+    with skerry.join(path, model, torch.optim.SGD(model.parameters()), rows=1) as run:
+        run.final_model()
+
+
+def test_and_ends_with_a_status_after_which_its_unit_does_not_start_it_again(tmp_path):
+    sites = running_fleet(tmp_path, 4, training_s=4, steps=50, grace="2s")
+    try:
+        for _ in range(2):
+            for site in sites[1:]:
+                site.fork(lets_that_through)
+            assert [site.wait() for site in sites[1:]] == [4] * 3
+    finally:
+        for site in sites:
+            site.clean_up()
+
+
 def join_with_another_model(path):
     model = nn.Linear(16, 4)
     with skerry.join(path, model, torch.optim.SGD(model.parameters()), rows=100):

@@ -20,7 +20,7 @@ def command(context: click.Context, bundle_path: Path, as_json: bool) -> None:
 
     The site trains, merges, and then stays to serve latecomers: by default, until its neighbours have the result too.
     SIGTERM or Ctrl-C writes a checkpoint and stops it.
-    The exit status is 3 if it holds the final model but was excluded from it.
+    The exit status is 3 if it holds the final model but was excluded from it, and 4 if every site was.
     """
     bundle = Bundle.open(bundle_path)
     if not as_json:

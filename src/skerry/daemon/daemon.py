@@ -37,7 +37,7 @@ from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
-from skerry.errors import EXCLUDED_STATUS, BadInput, exit_status, shareable
+from skerry.errors import EXCLUDED_STATUS, NO_MODEL_STATUS, BadInput, exit_status, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
@@ -212,7 +212,7 @@ class Daemon:
     async def _announce_end(self) -> None:
         await self.site.ended.wait()
         self.trainer.dismissed |= not self.site.manifest
-        self.trainer.announce(messages.Finished() if self.site.manifest else messages.Failed(NO_MODEL))
+        self.trainer.announce(messages.Finished() if self.site.manifest else messages.Failed(NO_MODEL, NO_MODEL_STATUS))
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():

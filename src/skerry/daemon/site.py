@@ -17,7 +17,7 @@ from skerry.cell.voter import Voter
 from skerry.daemon.host import Host
 from skerry.daemon.linger import Linger
 from skerry.daemon.router import Router
-from skerry.errors import RunFailed
+from skerry.errors import NoModel
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Exclusion, Manifest
 from skerry.formats.messages import Request
@@ -145,7 +145,7 @@ class Site:
         self.ended.set()
         if not self.manifest:
             await self._linger.without_model()
-            raise RunFailed(NO_MODEL)
+            raise NoModel(NO_MODEL)
         self._tasks.spawn(self._provide_for_latecomers())
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)

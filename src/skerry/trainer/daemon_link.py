@@ -17,7 +17,7 @@ import msgspec
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.folder import StateFolder
-from skerry.errors import BAD_INPUT_STATUS, BadInput, RunFailed
+from skerry.errors import BAD_INPUT_STATUS, NO_MODEL_STATUS, BadInput, NoModel, RunFailed
 from skerry.fleet.bundle import Bundle
 
 CONNECT_POLL_S = 0.05
@@ -40,11 +40,17 @@ class Refused(DaemonGone, BadInput, SystemExit):
     code = BAD_INPUT_STATUS
 
 
+class AllExcluded(DaemonGone, NoModel, SystemExit):
+    """Nor would one now. Left uncaught, it ends the program with status 4."""
+
+    code = NO_MODEL_STATUS
+
+
 def _ended(text: str, status: int | None, otherwise: type[RunFailed]) -> RunFailed:
-    if status != BAD_INPUT_STATUS:
+    if status not in (BAD_INPUT_STATUS, NO_MODEL_STATUS):
         return otherwise(text)
     print(f"skerry: {text}", file=sys.stderr)  # Python shows no traceback for an exit
-    return Refused(text)
+    return Refused(text) if status == BAD_INPUT_STATUS else AllExcluded(text)
 
 
 class DaemonLink:
@@ -75,7 +81,7 @@ class DaemonLink:
             pid = struct.unpack_from("i", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
             try:
                 self.receive(None)
-            except Refused:
+            except (Refused, AllExcluded):
                 raise
             except DaemonGone as error:
                 raise DaemonGone(f"{error} Its process id is {pid}.") from None
