@@ -6,6 +6,7 @@ import math
 import statistics
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 
@@ -28,8 +29,8 @@ from skerry.planning.request import PlanRequest, request_of
 LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
 LEAST_ROUNDS = 16  # and of gossip's rounds
 LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
-# A refusal tries these in turn, since more gossip trains a larger core, whose commit can leave aligning too little.
-RAISES = *(1.04**step for step in range(20)), *(2.2 * 1.15**step for step in range(40))
+RAISE = 1.04  # the steps in which a refusal looks for the budget or the duration that aligning needs
+RAISES = 0, 1, 2, 4, 8, 16, 32, 64, 128, 192
 MOST_ROUNDS = 2
 
 _View = Callable[[PlanRequest], PlanRequest]
@@ -202,25 +203,34 @@ def _enough_to_merge(request: PlanRequest) -> PlanRequest:
 def _enough_to_align(request: PlanRequest) -> PlanRequest:
     """A larger budget can take longer to merge, and a longer run pays more for its overlay. So this may go round."""
 
-    def works(tried: PlanRequest, view: _View) -> bool:
+    def works(view: _View, tried: PlanRequest) -> bool:
         least_bytes, least_s = _least_bytes(tried), tried.duration_s
         printed = _with_at_least(request, least_bytes, _rounded_up(least_bytes))
         printed = _lasting(printed, _rounded_up(least_s)) if least_s > request.duration_s else printed
         return _aligns(view(tried)) and _aligns(view(printed))
 
     def richer(start: PlanRequest, view: _View) -> PlanRequest:
-        tried = (_with_at_least(start, math.ceil(_least_bytes(start) * each)) for each in RAISES)
-        return next((each for each in tried if works(each, view)), start)
+        least_bytes = _least_bytes(start)
+        return _raised(lambda factor: _with_at_least(start, math.ceil(factor * least_bytes)), partial(works, view))
 
     def longer(start: PlanRequest) -> PlanRequest:
-        tried = (_lasting(start, start.duration_s * each) for each in RAISES)
-        return next((each for each in tried if works(each, partial(_with_overlay_paid, start))), start)
+        view = partial(_with_overlay_paid, start)
+        return _raised(lambda factor: _lasting(start, factor * start.duration_s), partial(works, view))
 
     enough = richer(_enough_to_merge(request), _unhurried)
     for _ in range(MOST_ROUNDS):
-        if works(enough := richer(longer(enough), _as_it_is), _as_it_is):
+        if works(_as_it_is, enough := richer(longer(enough), _as_it_is)):
             return enough
     return _enough_to_merge(request)
+
+
+def _raised(by: Callable[[float], PlanRequest], works: Callable[[PlanRequest], bool]) -> PlanRequest:
+    """One that was seen to work, or else the first. More is not always better: a larger core costs the commit more."""
+    for below, above in pairwise((-1, *RAISES)):
+        if works(by(RAISE**above)):
+            step = bisect.bisect_left(range(above), True, below + 1, key=lambda each: works(by(RAISE**each)))
+            return by(RAISE**step)
+    return by(1)
 
 
 def _aligns(request: PlanRequest) -> bool:
