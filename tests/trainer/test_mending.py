@@ -89,3 +89,19 @@ def test_a_tasks_mended_optimizer_holds(tmp_path, monkeypatch, first):
         monkeypatch.setenv("OPTIMIZER", "AdamW(weights, weight_decay=0.01)")
     assert site.last().label.steps == 10
     assert unflatten(site.last().rest)["optimizer"]["param_groups"][0]["weight_decay"] == 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group that was added has no first rate to replay from")
+def test_a_mended_shape_holds_beside_a_group_that_was_added(tmp_path, monkeypatch):
+    def build(weights):
+        first, *later[:] = weights
+        return AdamW([first])
+
+    def schedule(optimizer, steps):
+        if len(optimizer.param_groups) == 1:
+            optimizer.add_param_group({"params": list(later)})
+        return lr.LinearLR(optimizer, 0.01, total_iters=steps)
+
+    site, later = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100), []
+    settings_at(5, site, build, partial(schedule, steps=1000), True)
+    assert settings_at(10, site, build, partial(schedule, steps=4), True)["lr"] == pytest.approx(1e-3)

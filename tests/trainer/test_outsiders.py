@@ -118,6 +118,18 @@ def test_so_is_one_that_is_rescaled_after_its_steps(site, axis):
         train_beside(site, step)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a probe that begins anew")
+def test_so_is_a_lone_number(site):
+    def step(*_):
+        number.grad = torch.ones(())
+        optimizer.step()
+        number.data *= 0.99
+
+    optimizer = torch.optim.SGD([number := nn.Parameter(torch.ones(()))])
+    with pytest.raises(BadInput, match="in no checkpoint"):
+        train_beside(site, step)
+
+
 def test_a_lazy_head_in_the_models_optimizer_goes_on_after_a_restart(site):
     seen = []
     for head in (nn.LazyLinear(4), nn.LazyLinear(4)):

@@ -38,3 +38,9 @@ def test_a_stream_that_fails_gives_what_came_before():
     assert list(itertools.islice(batches, 7)) == list(range(7))
     with pytest.raises(OSError):
         next(batches)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what is held at once is shuffled")
+def test_a_stream_that_does_not_fit_is_shuffled_as_a_whole(monkeypatch):
+    monkeypatch.setattr(stream_order, "MOST_BYTES", 10 * (8 + stream_order.UPKEEP_BYTES))
+    assert max(taken(0)[:10]) > 25
