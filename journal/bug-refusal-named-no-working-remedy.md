@@ -17,4 +17,4 @@
 
 **Test.** `test_one_refusal_names_all_that_an_uneven_roster_needs`.
 
-**Cost.** A refusal for a large uneven fleet takes longer. Accepted plans with aligning are as before.
+**Cost.** A refusal for a poor site among 600 takes 6 s, where it took 2. Accepted plans with aligning are as before.

@@ -117,8 +117,10 @@ def _for_the_usual_site(request: PlanRequest) -> Option | None:
         return dataclasses.replace(option, plan=plan) if settles(request.layout, gossip, PACED_SHARE * rounds) else None
 
     budgets = range(request.usual_budget_bytes, poorest_bytes, -max(1, request.usual_budget_bytes // 100))
+    if budgets and (usual := bearable(budgets[0])):
+        return usual
     too_high = bisect.bisect_left(budgets, True, key=lambda budget_bytes: bool(bearable(budget_bytes)))
-    return next(filter(None, map(bearable, (*budgets[:1], *budgets[too_high:]))), None)
+    return next(filter(None, map(bearable, budgets[too_high:])), None)
 
 
 def commit_bits(sites: int) -> float:
