@@ -53,6 +53,8 @@ def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypat
             run_to_pass(fleet, log_of(fleet, 0).end.passes + 2)
         for site in 9, 10, 11:
             fleet.start(fleet.machines[site])
+        for machine in fleet.machines:  # so that the root, if it is a little ahead, has sent nothing when it leaves
+            machine.incarnation.learner.gradient_s = fleet.plan.link.round_trip_s
         while log_of(fleet, 0).end.absent:
             run_to_pass(fleet, log_of(fleet, 0).end.passes + 1)
         assert log_of(fleet, 0).end.is_brisk
