@@ -9,6 +9,6 @@ But `best_pass` was always the count of passes made. So the manifest claimed pas
 
 **Fix.** A turn's report and its candidate say how many of the last passes were undone, and `best_pass` leaves those out. Seals of earlier releases have none, so their files stay the same.
 
-**Not mended.** `shaped_by` still lists a site whose gradients were only in undone passes.
+**Mended later.** `shaped_by`, the finishers and the count in `status` also leave out the undone passes: `test_a_site_that_was_only_in_the_passes_that_a_closing_has_undone_has_not_shaped_it`.
 
 **Tests.** `test_the_manifest_names_the_pass_that_a_closing_has_gone_back_to` and `test_passes_that_only_do_harm_are_dropped_and_stop_early`.

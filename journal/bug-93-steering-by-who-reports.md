@@ -44,5 +44,4 @@ In the last three rows both rules retreated equally often.
 **Cost.** A byte for each site in the baton until 60% of the passes, a second from a parent until 25%, and a bit throughout. Under balanced accuracy, two forward passes of 128 rows in each visit.
 A rate that first gains much and then loses part of it, but stays under 1.5 times the average's loss, is no longer lowered.
 
-**Still open.** The others go on while sites are away, and use up passes. With only 76, the outage above still costs 3.4 points. Five sites of 8, away for a fifth of about 115 passes, cost 4.7 of balanced accuracy.
-Two of 8 that return only for the last twentieth cost 23. The fleet would have to wait while much of its weight is away and time is spare. `test_sites_that_return_only_for_the_last_passes_cost_under_two_points` is expected to fail.
+**What that left.** The others went on while sites were away, and used up passes: 3.4 points in the outage above, and up to 23. [The passes now wait](holding-the-passes.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A majority goes on without the rest, and its passes fit only its own rows. The seal compares the result with the average, and not with what all sites could have reached.
 
-**Still open.** The manifest [names the absence](bug-guard-trusts-the-judges-score.md). Passes cannot be repeated on their return, since the others have spent their bytes.
+**[Mended later](holding-the-passes.md)** for sites that are back in time. The manifest [names the absence](bug-guard-trusts-the-judges-score.md). Passes cannot be repeated on their return, since the others have spent their bytes.
 
 **Tried.** Keeping the passes back for longer than three minutes, with 3 simulated sites of 8 cut off after the third pass. The plan gave aligning 720 s, and expected 121. Seconds from the cut to the seal, in bold where the absent missed the last passes:
 

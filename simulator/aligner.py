@@ -79,6 +79,7 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 learner.heard.append(min(sites.bit_count() for sites in heard))
                 offer = Offer(offer.tag, offer.passes + 1, lineage)
                 shapers.append(reduce(or_, heard, shapers[-1]))
+                annals.turnout[before + offer.passes] = reduce(or_, heard)
                 annals.most_passes = max(annals.most_passes, before + offer.passes)
             case Again():
                 offer = Offer(offer.tag, offer.passes, offer.lineage)

@@ -12,11 +12,14 @@ from simulator.fleet import Event, Fleet, simulate
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting
 from simulator.scenario import SETTLING_S, Outcome, Storm, judge, unexcused
+from simulator.stand_ins import weight_of
+from skerry.merge.holding import MUCH_WEIGHT
 
 TWIN_SHARE = 0.9  # of its passes, or of those that had been made when an order came
 LASTS_S = 20, 150, 400, 1200
 ORDERED_SHARE = 0.3
 PARTS = 3
+HELD_S, MISSED_PASSES = 400, 3  # every plan here can wait that long for a heavy site, once it has missed so many
 
 
 def _each(fault: Callable[[int], Heal], sites: Sequence[int]) -> Heal:
@@ -50,7 +53,7 @@ def draw_setting(random: Random, *, whole: bool) -> Setting:
 
 
 class HealingFault(Storm):
-    def __init__(self, fleet: Fleet, random: Random, at_s: float, twin_passes: int) -> None:
+    def __init__(self, fleet: Fleet, random: Random, at_s: float, twin_passes: int, turnout: list[int]) -> None:
         super().__init__(fleet, random)
         self._passes, everyone = twin_passes, range(len(fleet.machines))
         cell, name, lasts_s = random.choice(fleet.plan.cells), random.choice(list(FAULTS)), random.choice(LASTS_S)
@@ -60,7 +63,7 @@ class HealingFault(Storm):
         fleet.timeline.at(at_s, self._strike, lambda: FAULTS[name](self.trouble, sites), lasts_s)
         if random.random() < ORDERED_SHARE:
             fleet.timeline.at(at_s + random.uniform(-0.1, 1.1) * lasts_s, self._order, random.choice(everyone))
-        self._until_s = at_s + 1.1 * lasts_s
+        self._until_s, self._turnout = at_s + 1.1 * lasts_s, turnout * (lasts_s <= HELD_S)
 
     def run(self) -> None:
         self._fleet.run_for(self._until_s)
@@ -68,9 +71,14 @@ class HealingFault(Storm):
     def check_cost(self) -> None:
         passes, cut_short = shipped_passes(self._fleet), self._fleet.finals[0].manifest.cut_short
         require(passes >= TWIN_SHARE * self._passes - 1, f"healing: {passes} passes for {self._passes}; {cut_short}")
+        for site, twins in enumerate(self._turnout):
+            is_heavy = weight_of(site) > MUCH_WEIGHT * sum(map(weight_of, range(len(self._turnout))))
+            own, least = self._fleet.annals.passes_of(site), is_heavy * TWIN_SHARE * twins - MISSED_PASSES
+            require(own >= least, f"healing: site {site} was in {own} passes for {twins}")
 
     def _order(self, site: int) -> None:
         self._passes = min(self._passes, self._fleet.annals.most_passes)
+        self._turnout = []
         give_order(self._fleet, site, self._fleet.cutoff_s, quick=True)
 
     def _schedule(self, kind: Callable[[int], Heal]) -> None:
@@ -82,19 +90,20 @@ def shipped_passes(fleet: Fleet) -> int:
 
 
 @cache
-def _twin(setting: Setting) -> tuple[float, float, int]:
-    """When its passes began, when it was sealed, and how many it shipped."""
+def _twin(setting: Setting) -> tuple[float, float, int, list[int]]:
+    """When its passes began, when it was sealed, how many it shipped, and how many each site was in."""
     with simulate(setting.plan(), 0, parts=PARTS) as twin:
         twin.network.whole_gossip = True
         require(twin.run_until(lambda: twin.finals, SETTLING_S), "progress: the twin has no final model")
-        return twin.events("averaged")[-1].time_s, twin.events("sealed")[0].time_s, shipped_passes(twin)
+        turnout = [twin.annals.passes_of(site) for site in range(setting.sites)]
+        return twin.events("averaged")[-1].time_s, twin.events("sealed")[0].time_s, shipped_passes(twin), turnout
 
 
 def run_seed(seed: int, *, whole: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"healing {seed}")
     setting = draw_setting(random, whole=whole)
-    began_s, sealed_s, passes = _twin(setting)
+    began_s, sealed_s, passes, turnout = _twin(setting)
     with simulate(setting.plan(), seed, parts=PARTS) as fleet:
         fleet.network.whole_gossip = True
-        checks, storm = Checks(fleet), HealingFault(fleet, random, random.uniform(began_s, sealed_s), passes)
+        checks, storm = Checks(fleet), HealingFault(fleet, random, random.uniform(began_s, sealed_s), passes, turnout)
         return unexcused(*judge(seed, setting, fleet, checks, storm))

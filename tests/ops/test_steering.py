@@ -99,6 +99,7 @@ def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_i
     skerry("verify", out / "average.safetensors")
 
     assert not skerry_json("finish", project.observer)["quick"]
+    assert "try --quick first" in " ".join(skerry("finish", project.observer, "--give-up", status=2).split())
     (project.observer / "cutoffs.json").unlink()
     (project.observer / "cutoffs.json").mkdir()  # so the order cannot be noted, and stands all the same
     assert skerry_json("finish", project.observer, "--quick")["quick"]
@@ -112,7 +113,9 @@ def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_i
     )
 
 
-@pytest.mark.parametrize("trick", ["none", "another run", "another time", "a site", "another fleet", "a retired key"])
+@pytest.mark.parametrize(
+    "trick", ["none", "another run", "another time", "giving up", "a site", "another fleet", "a retired key"]
+)
 def test_only_the_present_observer_can_order_this_run(project, tmp_path, trick):
     project.provision()
     signer, digest = (
@@ -129,6 +132,8 @@ def test_only_the_present_observer_can_order_this_run(project, tmp_path, trick):
     order = sign_order(signer, digest[::-1] if trick == "another run" else digest, 20.0)
     if trick == "another time":
         order = msgspec.structs.replace(order, cutoff_s=10.0)
+    elif trick == "giving up":
+        order = msgspec.structs.replace(order, gives_up=True)
     assert is_genuine(Identity.load(project.bundle("east").identity_dir), digest, order) == (trick == "none")
 
 

@@ -97,7 +97,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
                     is_first = known_s == plan.cutoff_s and plan.digest not in _noted(bundle)
-                    cells = await ask(_of_each_cell(plan), None) if is_first else {}
+                    cells = await ask(_of_each_cell(plan), None) if known_s == plan.cutoff_s else {}
                     is_holding = any(reply.is_holding for reply in cells.values())
                     quick = is_first and not is_holding
                     log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _ALIGNS_ON)
