@@ -5,11 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from simulator.desk import StandInDesk
 from simulator.healing import FAULTS
 from simulator.orders import give_order
 from simulator.plans import planned_passes
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
+from skerry.merge.align.trainer_port import TrainerPort
 from tests.simulator.telling import DAY_S, run_to
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 
@@ -98,3 +100,17 @@ def test_the_first_trainer_that_is_back_near_the_deadline_does_not_make_the_pass
         fleet.run_for(150)
         assert fleet.annals.most_passes == passes
         others()
+
+
+@pytest.mark.parametrize(("whole", "cells"), [(True, 2), (False, 1)])
+def test_a_site_whose_trainer_takes_no_part_is_not_waited_for(monkeypatch, own_classes, whole, cells):
+    def exchange(port, offer, original=TrainerPort.exchange):
+        offer.addends = offer.addends if port._site else None
+        return original(port, offer)
+
+    monkeypatch.setattr(TrainerPort, "exchange", exchange)
+    monkeypatch.setattr(StandInDesk, "reading", lambda desk, old=StandInDesk.reading: old(desk) if desk._site else None)
+    with fleet_of(whole, cells) as (fleet, _):
+        fleet.record(fleet.machines[0], "FAULT takes no part")
+        run_to(fleet, "aligned")
+        assert fleet.now_s - fleet.events("aligning")[0].time_s < 2 * fleet.plan.align.expected_s

@@ -113,7 +113,7 @@ class Addend(Message, frozen=True, tag=20):
     affords: Count | None = None  # there too: the passes that the poorest of those can still pay for
     links: tuple[Link, ...] = ()  # that have broken, or are broken no longer
     late: Count = 0  # in a roll call after the last pass: those that wanted fewer passes for lack of time
-    gone: Sites = ()  # in a brisk pass, the children that their parents have left out
+    gone: Sites = ()  # children that were left out of a brisk pass; or awaited sites whose trainers take no part
     lacks: dict[Count, Count] = {}  # in its count: for each slice, how many sites lack the total
     untended: Count = 0  # in a roll call, how many would be ready but for a trainer that is gone or failing
 

@@ -131,7 +131,7 @@ class Wanted(IntEnum):
     STEPPED = 10  # nothing, once the peer's steps of these parts are over
     VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
     STATE_OF_VIEW = 12  # those views, as states
-    READY = 13  # nothing, if the peer can give a gradient
+    READY = 13  # nothing, if the peer's trainer is at work
 
 
 class Fetch(Message, frozen=True, tag=54):

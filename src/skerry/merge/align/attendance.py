@@ -226,7 +226,8 @@ class Attendance:
         if end.progress < 1:
             is_ready = bool(offer and offer.addends) and not self._misses_many()
             is_awaited = self._context.me not in end.slow or not self.is_fetching  # a slow link would take too long
-            own = self._own(name, is_ready=is_ready)
+            declines = self._context.me in end.awaited and bool(offer and not (offer.addends or offer.has_failed))
+            own = replace(self._own(name, is_ready=is_ready), gone=(self._context.me,) * declines)
             return replace(own, coming=int(is_coming() and is_awaited), untended=int(self.is_untended))
         affordable, owed = self._affordable(), self._owed_passes - end.tries
         is_short = affordable < owed - 1
@@ -247,7 +248,7 @@ class Attendance:
     def awaited(self, whole: Addend, so_far_s: float) -> frozenset[int]:
         """For whom the passes are held after this round. A root that lacks the average leaves that to the next."""
         log, part = self._log, self._part
-        lacking = log.lacking(whole.adders).difference(whole.leaving)
+        lacking = log.lacking(whole.adders).difference(whole.leaving, whole.gone * log.end.is_roll_call)
         is_worth = part.hold_s(lacking, so_far_s, log.lit) if part.has_average else log.end.is_roll_call
         return lacking if is_worth else frozenset()
 
@@ -262,7 +263,7 @@ class Attendance:
 
         def has_news() -> bool:
             offer = self._port.current() if self._context.me in log.end.awaited else None
-            return bool(offer and offer.addends) or any(map(peers.is_up, down)) or not hold_s()
+            return bool(offer and not offer.has_failed) or any(map(peers.is_up, down)) or not hold_s()
 
         await until(has_news, self._port.changed, *signals, timeout_s=timeout_s)
 

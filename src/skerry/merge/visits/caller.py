@@ -100,7 +100,8 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - rules.CAUTION * plan.visit_bytes)
     usable = [each - unusable for each in spares.values()]
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
-    course, laps = absences.noted(course, context.members, readings), course.affords[cell]
+    declining = (site for site, each in able.items() if each.can_write)  # its trainer works, and will give no gradient
+    course, laps = absences.noted(course, context.members, {*readings, *declining}), course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
     senders = [site for site, size in sizes.items() if size]

@@ -340,7 +340,7 @@ class Visits:
         if request.wanted is Wanted.STEPPED:
             return Fetched(())
         if request.wanted is Wanted.READY:
-            return Fetched(() if self._is_ready() else None)
+            return Fetched(() if self._is_ready() or self._writer.is_able else None)
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
