@@ -63,14 +63,14 @@ def test_the_wait_for_a_dead_site_costs_neither_passes_nor_the_deadline(whole, c
 
 
 @KINDS
-def test_an_order_that_is_not_quick_lets_the_passes_go_on(whole, cells):
+def test_an_order_that_is_not_quick_lets_the_passes_go_on(own_classes, whole, cells):
     with fleet_of(whole, cells) as (fleet, trouble):
         make_passes(fleet, 2)
         trouble.crash(heaviest(fleet), power_loss=True)
         passes = hold(fleet)
-        fleet.run_for(100)
+        fleet.run_for(20)
         give_order(fleet, fleet.running()[0].site, fleet.cutoff_s)
-        fleet.run_for(200)
+        fleet.run_for(110)
         assert fleet.annals.most_passes > passes + 2
         run_to(fleet, "aligned")
         assert not fleet.events("aligned")[0].fields["cut_short"]

@@ -86,6 +86,11 @@ class Holding:
         weights, classes = {each.site: each.weight for each in records}, {each.site: each.classes for each in records}
         self.stakes, self._began_at = Stakes(self._schedule, weights, classes), now()
 
+    @property
+    def is_called_off(self) -> bool:
+        """By an order that has not moved the cutoff, and so was given for this."""
+        return self._context.peers.standing.has_order and self._clock.cutoff_s == self._context.plan.cutoff_s
+
     def left_s(self) -> float:
         """Until the seal must begin its own wait for the absent. Any order to finish asks for the result now."""
         context, plan = self._context, self._context.plan

@@ -102,7 +102,7 @@ class Part:
 
     def hold_s(self, away: Collection[int], so_far_s: float = 0, among: Iterable[int] = ()) -> float:
         """For how much longer the passes may be held for these sites."""
-        if self.is_closing or not away:
+        if self.is_closing or self.holding.is_called_off or not away:
             return 0.0
         held_s = self.held_s + so_far_s
         return self.holding.stakes.wait_s(away, self.holding.left_s(), self._spare_s(held_s), held_s, among)
