@@ -12,7 +12,17 @@ from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
 from skerry.merge.align.steering import CHURN, STUCK
 from tests.simulator.telling import run_to, story
-from tests.simulator.turns import align_of, aligning, duration_s, heard, log_of, planned_passes, root_of, run_to_pass
+from tests.simulator.turns import (
+    align_of,
+    aligning,
+    duration_s,
+    heard,
+    leave_no_spare_time,
+    log_of,
+    planned_passes,
+    root_of,
+    run_to_pass,
+)
 
 FAR = {"round_trip_s": 1.2, "steps": 8, "spare_models": 1}
 
@@ -45,7 +55,7 @@ def test_all_sites_make_their_passes_though_one_leaves_in_most_of_them(sites, ce
 
 
 def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypatch):
-    monkeypatch.setattr("skerry.merge.holding.Holding.left_s", lambda _: 0)  # or the first leavers would be waited for
+    leave_no_spare_time(monkeypatch)
     with aligning(12, **FAR) as (fleet, trouble):
         run_to_pass(fleet, 1)
         for site in 9, 10, 11:

@@ -2,10 +2,11 @@
 
 from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import run_to
-from tests.simulator.turns import aligning, log_of, run_to_pass
+from tests.simulator.turns import aligning, leave_no_spare_time, log_of, run_to_pass
 
 
-def test_a_site_that_adds_to_one_late_pass_and_does_not_score_counts_as_unseen():
+def test_a_site_that_adds_to_one_late_pass_and_does_not_score_counts_as_unseen(monkeypatch):
+    leave_no_spare_time(monkeypatch)
     with aligning(4, passes=48) as (fleet, trouble):
         fleet.loss = lambda passes: 0.9
         run_to_pass(fleet, 2)

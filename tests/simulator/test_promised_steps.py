@@ -80,7 +80,7 @@ def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
         assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 1
         sent = [{event.site for event in fleet.events("visit_sent") if event.fields["number"] == n} for n in (1, 2)]
         assert sent[1] and sent[0] <= set(fleet.plan.cells[0]) and len(sent[0]) >= 4
-        called_s = fleet.events("visit")[0].time_s
+        called_s = fleet.events("visit_offered")[0].time_s
         ready = {event.site for event in fleet.events("averaged") if event.time_s < called_s}
         assert ready & set(fleet.plan.cells[0]) <= sent[0]
         assert set(manifest.corrections[0].shaped_by) == {f"site-{site}" for site in sent[0]}

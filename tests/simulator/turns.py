@@ -12,6 +12,11 @@ def aligning(sites=12, **setting):
     return story(sites, **{"passes": PASSES, **setting})
 
 
+def leave_no_spare_time(monkeypatch):
+    """So the passes go on at once without a heavy site."""
+    monkeypatch.setattr("skerry.merge.holding.Holding.left_s", lambda _: 0)
+
+
 def align_of(fleet, site):
     return fleet.machines[site].incarnation.site.align
 
