@@ -60,7 +60,7 @@ class Member:
             self._note_newest(incarnation, vote.restarts if vote else {})
 
     async def _keep_looking_for_copy(self) -> None:
-        looks = self._context.backoff(0.25, growth=1.5)
+        looks = self._context.backoff(1 / 8, growth=1.25)
         while True:
             await looks.sleep()
             await self.look_for_copy()
