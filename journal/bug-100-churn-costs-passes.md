@@ -19,7 +19,8 @@ Each figure is one run, so the last two rows do not differ beyond chance.
 
 **Cost.** A holder that has really died holds up its parts for that much longer, once.
 
-**Still open.** The third seed makes 72%, since churn makes its visits three times as long as planned. Making more would miss the deadline by more.
+**Still open.** The third seed makes 72%, since churn makes its visits three times as long as planned. Making more would miss the deadline.
+A later trace had 32 visits of 55 s for 16, of which five were lost with their owners, and a seal 227 s before the deadline. Not counting the time of lost steps would make a full-size run hours late, so that was not tried.
 On a budget of a few MB, repairs also take the passes' bytes. That was not worked on.
 
 **Tests.** `test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step`, and the expected failure `test_churn_leaves_a_short_run_most_of_its_whole_passes`.
