@@ -144,7 +144,10 @@ def let_an_empty_disk_reset_the_meter(patch):
 
 
 def ignore_the_budget(patch):
-    wrap(patch, Ledger, "__init__", lambda original, ledger, plan, cap, lead: original(ledger, plan, 2 * cap, lead))
+    def doubled(original, ledger, plan, cap, lead, **options):
+        original(ledger, plan, 2 * cap, lead, **options)
+
+    wrap(patch, Ledger, "__init__", doubled)
 
 
 def never_redo_a_dead_members_work(patch):
