@@ -25,6 +25,9 @@ Only the time of one life now forgives. With that, 150 restarts every 5 s and 60
 | 14%, 4 | 6 |
 | **6%, 4** | 9, and one of those excluded a site |
 
+That first version stalled a fleet that had the bytes to go on: in `test_connections_that_keep_breaking_cost_little_but_their_handshakes`, passes came to take hours.
+So resets now count only while a site has no bytes left for passes. Until then they cost passes, as before.
+
 **Cost.** A site that pauses looks down, and can be excluded. After a storm of resets the fleet waited up to twice as long again as the storm had lasted. Once in the nine it would have finished without any pause.
 
 **What has no fix.** Resets that never end. If a merge takes m messages, and each resets its connection with chance p, handshakes cost about m p 3 kB whenever they are made. In the story that is over 600 kB of 1 MB.

@@ -84,7 +84,7 @@ class SimulatedTransport:
         self._packets = Packets(network.plan.link.packet_overhead_bytes)
         self._empty_bytes = self._wire_bytes(0)
         self.patience = Patience(network.plan.link.patience_s, site, process.time)
-        self._redials = Redials(network.plan)
+        self._redials = Redials(network.plan, lambda: not self._meter.affords(1, Purpose.PASSES, bulk=False))
         self._ends: dict[End, None] = {}
         self._latest: dict[int, End] = {}
         self._dials: dict[int, asyncio.Task[str]] = {}

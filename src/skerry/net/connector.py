@@ -56,7 +56,7 @@ class Connector:
     ) -> None:
         self._plan, self._addresses, self._handshakes, self._link_state = plan, addresses, handshakes, link_state
         self._new_stream, self._emit, self._adopt, self._review = new_stream, emit, adopt, review
-        self._redials = Redials(plan)
+        self._redials = Redials(plan, lambda: not link_state.meter.affords(1, Purpose.PASSES, bulk=False))
         self._abandoned_bytes = 0  # of handshakes that diallers with the token did not finish
         self._unproven: dict[Stream, None] = {}  # streams that others have dialled, oldest first
         self._dialling, self._accepting = set[int](), set[int]()  # peers

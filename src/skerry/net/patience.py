@@ -97,7 +97,9 @@ def retry_bytes(plan: Plan) -> int:
 class Resets:
     """Limits the bytes of handshakes whose connections broke at once. Past a share, each lengthens a pause."""
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, is_short: Callable[[], bool]) -> None:
+        """They count only while the site `is_short`: while it has no bytes for passes, but only those to finish."""
+        self._is_short = is_short
         allowed_bytes = max(retry_bytes(plan), RESETS_SHARE * (plan.budget.merge_bytes + plan.budget.align_bytes))
         self._left = allowed_bytes / HANDSHAKE_BYTES
         self._patience_s = plan.link.patience_s
@@ -118,7 +120,7 @@ class Resets:
         if peer not in self._made_s:
             return
         pause_s = self._pause_s.pop(peer, self._patience_s / RESETS_GROWTH)
-        if now_s - self._made_s.pop(peer) < LASTING * max(self._patience_s, pause_s):
+        if now_s - self._made_s.pop(peer) < LASTING * max(self._patience_s, pause_s) and self._is_short():
             self._left -= 1
             if self._left < 0:
                 self._pause_s[peer] = RESETS_GROWTH * pause_s
@@ -133,12 +135,12 @@ class Redials:
     without a failure shortens the pauses again, or one long outage would make every later one as long.
     """
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, is_short: Callable[[], bool] = lambda: False) -> None:
         self._left_bytes, self._patience_s = retry_bytes(plan), plan.link.patience_s
         self._overdrafts: Counter[int] = Counter()
         self._next_s: dict[int, float] = {}
         self._connected_s: dict[int, float] = {}  # since when no dial has failed
-        self._resets = Resets(plan)
+        self._resets = Resets(plan, is_short)
 
     def may_dial(self, peer: int, now_s: float) -> bool:
         return self._resets.may_dial(peer, now_s) and now_s >= self._next_s.get(peer, -math.inf)
