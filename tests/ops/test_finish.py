@@ -33,3 +33,16 @@ def test_repeating_an_order_that_came_too_late_to_move_the_cutoff_does_not_end_a
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     for is_aligning in (False, True):
         assert not skerry_json("finish", project.observer)["quick"], is_aligning
+
+
+def test_such_an_order_does_not_keep_a_later_one_from_ending_a_hold(project, monkeypatch):
+    project.provision()
+    cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
+
+    async def ask(site, request, kind):
+        orders.extend(filter(None, [request.order]))
+        return FinishReply(cutoff_s, cutoff_s + 1, aligning=is_holding, is_holding=is_holding)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    for is_holding in (False, True):
+        assert not skerry_json("finish", project.observer)["quick"] and bool(orders) == is_holding
