@@ -27,6 +27,8 @@ Only the time of one life now forgives. With that, 150 restarts every 5 s and 60
 
 That first version stalled a fleet that had the bytes to go on: in `test_connections_that_keep_breaking_cost_little_but_their_handshakes`, passes came to take hours.
 So resets now count only while a site has no bytes left for passes. Until then they cost passes, as before.
+At four aborts a second that story then made 47 passes, where it asks for 48 and had made 49. No site had paused: only its timing had changed. But most ended with two passes' bytes unspent,
+since they kept a spare pass on top of a cost that was measured with the faults in it. Without that spare it makes 51.
 
 **Cost.** A site that pauses looks down, and can be excluded. After a storm of resets the fleet waited up to twice as long again as the storm had lasted. Once in the nine it would have finished without any pause.
 

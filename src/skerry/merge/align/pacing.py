@@ -88,4 +88,5 @@ class Pacing:
     def affordable(self, room_bytes: int) -> float:
         """In passes, once the site has handed the model on, after this turn and for the closing."""
         handovers = 0 if self._turn.is_closing else 2 * self._plan.sums.handover_passes * self._plan.pass_bytes
-        return max(0.0, (room_bytes - handovers - self.relaying_bytes) / self._pass_bytes - SPARE_PASSES)
+        spare = SPARE_PASSES * (self._pass_bytes == self._plan.pass_bytes)  # a measured cost has the faults in it
+        return max(0.0, (room_bytes - handovers - self.relaying_bytes) / self._pass_bytes - spare)
