@@ -31,3 +31,6 @@ A later independent test showed the same on real nodes: with one broken link amo
 Listing a link after one pass cost a fleet with aborted connections one or two passes of 49, so it takes two. The figures above are from before that change.
 
 **Tests.** `tests/simulator/test_broken_links.py` and `tests/merge/test_tree_detours.py`.
+
+Once passes were held for an absent site, CI showed that a mended link stayed unused for 70 passes: its probes had backed off all through the hold. They now begin afresh when a hold ends.
+Test: `test_the_trees_use_a_link_again_once_it_is_mended_and_list_none_for_a_dead_site`.

@@ -140,7 +140,7 @@ class Attendance:
         self.longest_s = 100 * schedule.duration_s  # that a parent may hold a call: polls find one that has died
         self.is_fetching = False  # the hand-over
         self.fetched_slowly = False
-        self._is_needed = False
+        self._is_needed = self._was_held = False
         self._down: set[int] = set()  # at its last addend
         self._held_down, self._returned_at = set[int](), -math.inf  # of the awaited sites
         self._absences = self._rounds_absent = 0
@@ -301,6 +301,9 @@ class Attendance:
         """A link is broken if this site cannot reach a member that the others hear, at a roll call or twice running."""
         me, end = self._context.me, self._log.end
         listed = {other for site, other in end.broken if site == me}
+        if listed and self._was_held and not end.awaited:  # its probes have grown as rare as the hold was long
+            self._context.peers.probe_again()
+        self._was_held = bool(end.awaited)
         was_down, self._down = self._down, set(self._context.health.down_since)
         down = self._down if end.is_roll_call and not end.is_restless else self._down & (was_down | listed)
         heard = {site for site in down if site in end.adders or (site in self._log.lit and site not in end.absent)}
