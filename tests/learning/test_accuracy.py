@@ -49,7 +49,7 @@ def test_a_loop_with_adamw_on_five_models_ends_within_two_points():
     assert found["accuracy"] > 87.43 - 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends 37 to 44 points below the baseline")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends 37 to 44 points short, so `plan` refuses it")
 def test_small_digits_on_five_models_end_within_two_points():
     pytest.importorskip("mlxtend")
     assert run(Trial(str(DIGITS), sites=8, seed=1, steps=512, budget=5))["accuracy"] > 96.71 - 2

@@ -13,12 +13,12 @@ from skerry.whole.steering import Steering
 from tests.trainer.test_bad_rows import result, task_with
 
 
-def errors(shares, loss=None, every=50):
+def errors(shares, loss=None, every=50, kind=nn.Linear):
     """Of 300 batches' gradients, against the length of the one on all rows that train. And that of their mean loss."""
     torch.manual_seed(0)
     labels = (torch.arange(4000) % every == 0) * torch.randint(1, 3, (4000,))
-    data, model, task = Rows(torch.randn(4000, 3) + 2 * labels[:, None], labels), nn.Linear(3, 3), task_with(loss)
-    model.weight.data.zero_()
+    data, model, task = Rows(torch.randn(4000, 3) + 2 * labels[:, None], labels), kind(3, 3), task_with(loss)
+    model.weight.data *= 0.1
     model.bias.data = torch.tensor([5.0, 0, 0])
     task.fleet_mix = lambda: FleetMix(shares)
     gradients = TaskGradients(task, model, data, SiteInfo(0, 600, "a", "", 0), 128)
@@ -46,3 +46,11 @@ def test_a_tasks_own_loss_gets_batches_of_the_sites_own_mix():
     shares = []
     errors((0.9, 0.05, 0.05), loss)
     assert max(shares[-300:]) < 0.15
+
+
+def test_so_does_a_model_that_centres_its_batch():
+    class Centred(nn.Linear):
+        def forward(self, rows):
+            return super().forward(rows - rows.mean(0))
+
+    assert errors((0.9, 0.05, 0.05), kind=Centred)[0].mean(0).norm() < 0.05

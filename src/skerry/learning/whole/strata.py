@@ -11,12 +11,14 @@ import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
-from skerry.data.batches import Rows, Table, shuffled
+from skerry.data.batches import Rows, Table, for_model, shuffled
 from skerry.data.devices import tolerated
 from skerry.data.sifting import Drawn
+from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.whole.rows import labels_of
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 MOST_RARE = 1 / 3  # of the fleet's rows, and of the site's. Up to half of a batch is theirs
 
@@ -48,7 +50,8 @@ class Strata:
                 is_rare = labels != shares.index(max(shares))
                 parts = [(trains & each).nonzero()[:, 0] for each in (is_rare, ~is_rare)]
                 if labels.min() >= 0 and 0 < len(parts[0]) <= MOST_RARE * trains.sum():
-                    return Strata(gradients, model, parts, rows, seed)
+                    is_exact = _keeps_rows_apart(model, table, [each[: min(8, rows // 2)] for each in parts])
+                    return Strata(gradients, model, parts, rows, seed) if is_exact else None
         return None
 
     def next_gradient(self) -> tuple[float | None, int]:
@@ -68,3 +71,11 @@ class Strata:
     def _drawn(self, numbers: Tensor, size: int, seed: int) -> Iterator[tuple[Drawn, Any]]:
         for some, _ in shuffled(Rows(numbers, numbers), size, [seed]):
             yield (drawn := Drawn.of(self._gradients.judging_rows.dataset, some)), drawn.batch
+
+
+def _keeps_rows_apart(model: nn.Module, table: Table, parts: list[Tensor]) -> bool:
+    """Whether these rows have the same outputs in one batch as in their own. Any doubt leaves the plain draws."""
+    with torch.no_grad(), modes_kept(model), buffers_kept(model), random_state_kept():
+        set_modes(model, dropout=False)
+        together, *apart = (model(for_model(table.take(each), model)[0]) for each in (torch.cat(parts), *parts))
+    return bool((together - torch.cat(apart)).abs().max() <= 0.01 * together.std(0).max())
