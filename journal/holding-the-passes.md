@@ -16,6 +16,7 @@ Sites have two classes each, and are away for nine tenths of the time that the p
 | Whole, 2 of 4 | 97.1 | 97.0 | 97.0 | 97.0 |
 | Sketched, 2 of 4 | 99.1 | 99.0 | 99.0 | 99.0 |
 | Whole, 2 of 32 | 97.0 | 96.8 | Not run | Not run |
+| Sketched, 2 of 32 | 95.9 | 96.3 | Not run | Not run |
 
 On 8 real nodes, two were frozen for 80 s from a tenth of the whole passes on, as long as all the passes take. The shipped file scored 91.9, and its twin's 93.0.
 

@@ -114,3 +114,12 @@ def test_a_site_whose_trainer_takes_no_part_is_not_waited_for(monkeypatch, own_c
         fleet.record(fleet.machines[0], "FAULT takes no part")
         run_to(fleet, "aligned")
         assert fleet.now_s - fleet.events("aligning")[0].time_s < 2 * fleet.plan.align.expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it says at each roll call that it is ready")
+def test_whole_passes_wait_for_a_heavy_site_whose_batches_fail_for_a_while():
+    with fleet_of(True, 2) as (fleet, trouble):
+        make_passes(fleet, 2)
+        fleet.timeline.after(401, trouble.upset_trainers([heaviest(fleet)], "bad batches"))
+        fleet.run_for(400)
+        assert fleet.annals.most_passes <= 7

@@ -53,3 +53,14 @@ def test_a_poor_site_sends_short_gradients_in_nearly_all_whole_passes(monkeypatc
             [each.fields["number"] for each in fleet.events("visit_sent", site)] for site in fleet.plan.cells[0][:2]
         )
         assert len(poor) >= 0.9 * len(usual) and poor[-1] >= usual[-2] and min(sizes) < 0.7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too many to count as slow, and too few to end the turn")
+def test_a_third_of_the_sites_that_faults_have_made_poor_finish_the_sketched_passes():
+    with simulate(replace(SMALL, poor_sites=0).plan(), 1) as fleet:
+        for machine in fleet.machines[:2]:
+            run_to(fleet, "averaged", machine.site)
+            lost_bytes = machine.incarnation.site.account.ledger.align_room - fleet.plan.align.allowance_bytes // 2
+            machine.incarnation.ask(lambda site, lost=lost_bytes: site.account.record(lost, Purpose.UPKEEP))
+        run_to(fleet, "aligned", 2)
+        assert 0 in fleet.machines[2].incarnation.site.align.batons.current.handover.model.finishers
