@@ -81,6 +81,8 @@ class Rounds:
                 is_amid = end.waits and end.tries and not end.lacks_trainers
                 if end.awaited or (end.is_roll_call and (is_amid or log.missed(end))):
                     part.held_s += now() - catch_up.round_began
+                if end.awaited and not log.end.awaited:  # probes have grown rare, and now each pass counts
+                    context.peers.probe_again()
                 self._sums, self._overdue_at = [], float("inf")
                 if catch_up.is_due:
                     self._changed.fire()
