@@ -8,7 +8,7 @@
 
 **Fix.** A task's stream that begins with the same rows twice can be read again, and is not shuffled anew. Its batches are read a pass at a time, up to 256 MB, and given in an order that follows from the seed.
 Each batch keeps its rows' order, and a stream that can be read only once is left alone, which avoids the first two failures below. The third went with the screen.
-The log of the last table now scores 99.9, for 83, on four real nodes.
+The log of the last table now scores 99.9, for 83, on four real nodes. An independent test found that a NaN in the first row turned this off, since it differs from itself. It no longer does.
 
 **Tests.** `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows` and `tests/trainer/test_stream_order.py`.
 

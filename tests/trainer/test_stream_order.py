@@ -5,6 +5,8 @@ import itertools
 import pytest
 import torch
 
+from skerry.data.batches import as_data
+from skerry.data.usable import begins_anew
 from skerry.trainer import stream_order
 
 
@@ -44,3 +46,14 @@ def test_a_stream_that_fails_gives_what_came_before():
 def test_a_stream_that_does_not_fit_is_shuffled_as_a_whole(monkeypatch):
     monkeypatch.setattr(stream_order, "MOST_BYTES", 10 * (8 + stream_order.UPKEEP_BYTES))
     assert max(taken(0)[:10]) > 25
+
+
+def test_a_gap_in_its_first_row_does_not_hide_that_a_stream_begins_alike():
+    class Log(torch.utils.data.IterableDataset):
+        def __len__(self):
+            return 4
+
+        def __iter__(self):
+            return zip(torch.tensor([torch.nan, 1, 2, 3]), torch.zeros(4), strict=True)
+
+    assert begins_anew(as_data(Log(), "the log", takes_gaps=lambda _: True))

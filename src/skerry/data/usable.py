@@ -43,7 +43,7 @@ def usable_rows(data: Data, *, reads_all: bool = False, was_whole: Callable[[], 
 def begins_anew(stream: Data) -> bool:
     first, again = (list(leaves(next(in_order(stream, 2)))) for _ in range(2))
     pairs = [(a, b) for a, b in zip(first, again, strict=False) if isinstance(a, Tensor) and isinstance(b, Tensor)]
-    return bool(pairs) and all(a.equal(b) for a, b in pairs)
+    return bool(pairs) and all(a.nan_to_num().equal(b.nan_to_num()) for a, b in pairs)
 
 
 class RowsGone(RunFailed):
