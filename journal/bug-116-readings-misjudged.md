@@ -12,7 +12,8 @@ Trimming as large a share of the rows as of the values landed first. An independ
 
 **A second round.** Spikes in 3% of a rounded sensor's rows still excluded its site, though the same readings unrounded did not. Features now lose 5% of their rows at each end, as of their values. Targets keep 2%, for the reason above.
 
-A column whose mean is near 0 was never found in a smaller unit, since its mean says nothing. A target that is 100 times smaller while all of the site's features are usual now excludes it: such rows contradict the fleet's, whatever the cause.
+A column whose mean is near 0 was never found in a smaller unit, since its mean says nothing. A lone target that is 100 times smaller while all of the site's features are usual now excludes it: such rows contradict the fleet's, unless an integer input explains them.
+At first one target of several did too. An independent test lost a sound site's other target by that, so such a site is only named.
 For a feature no fix is possible, since a quiet sensor gives the same bytes. It trains, and `status` names it (`test_a_site_whose_features_are_as_quiet_trains_and_is_named`).
 
 **What stays.** A sensor with under eight levels gains nothing from the trimming.

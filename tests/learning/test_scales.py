@@ -501,3 +501,13 @@ def test_a_site_whose_features_are_as_quiet_trains_and_is_named():
     play(sites := fleet(*[swing()] * 3, swing(0.001)), range(10))
     assert all(site.mixer.may_contribute for site in sites)
     assert ["Check its unit" in str(site.mixer.scales.notes()) for site in sites] == [False] * 3 + [True]
+
+
+def test_one_quiet_target_of_two_excludes_no_site():
+    def profile(site, spread):
+        tables = {"-2": [[5], [2]], "-1": [[900, 0.1 * spread], [400, spread]]}
+        tables["-1"][0][1] *= -1 if spread < 1 else 1
+        return Profile(site, 32, {part: np.float32(table).tobytes() for part, table in tables.items()})
+
+    (judges := panel.Panel()).add([*(profile(site, 800) for site in range(3)), quiet := profile(3, 0.8)])
+    assert not judges.far_column(quiet) and judges.dwarfed_column(quiet)

@@ -142,7 +142,7 @@ class Panel:
                 column = int(excess.argmax())
                 return part, column, f"is {distance[column]:,.0f} of the fleet's spreads away from it"
             is_alike = _is_alike(mean, spread, usual.mean, usual.spread)
-            if part == TARGETS and self._has_usual_features(profile):  # so it is no machine at rest
+            if part == TARGETS and len(mean) == 1 and self._has_usual_features(profile):  # so it is no machine at rest
                 is_alike |= _are_near_zero(mean, spread, usual.mean, usual.spread)
             if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * profile.with_far(part)[2])).any():
                 column = int(has_shrunk.argmax())
