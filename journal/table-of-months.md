@@ -1,3 +1,17 @@
 # The table of months
 
-`experiments/months/table.py` runs second months on real nodes, and scores the shipped files on fresh rows.
+`python -m experiments.months.table FOLDER` trains a parent on four real nodes, and then second months from it. It scores the shipped files on 100,000 fresh rows, without skerry.
+A month is wrong if a class loses over 5 points of recall, a target over 2 of R², or something new is not learned. It is also wrong if `verify` fails a model within those bounds, or passes one that is twice as far.
+
+It has 88 months: 17 stories, for classes, flags or targets of mixed sizes, by a task or a loop. **Only about half have been run, each once, on seed 0 and busy cores.** Their parents had more passes than the script now gives.
+CI runs one month with spikes, a new sensor, a new class, an absent one and a quiet week: `tests/rehearsal/test_table_of_months.py`.
+
+| Code | Months | Wrong |
+| --- | --- | --- |
+| 0.9.0 | 23, all by a task | [Spikes, and a smaller unit](bug-spikes-drag-a-kept-fault-down.md), lost an absent fault. `verify` passed the second |
+| While those were mended | 8 | A loop lost an absent flag, through [a change that was then undone](bug-parents-false-alarms-held.md#without-gossip). Two sites of a small fleet had no rows to judge by, since the script gave both months the same dates |
+| bc553199 | 21 | None. The largest losses were 4.2 and 1.9 points, in the months with 600 rows a site |
+
+In the first two rows, all four months with spoiled labels or targets lost 57 points or more, and `verify` failed each.
+
+The faults here are easy to tell apart. The table says little of classes that overlap.

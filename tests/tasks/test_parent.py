@@ -157,3 +157,9 @@ def test_and_one_in_a_column_that_often_rests_near_zero(factor):
 def test_but_glitches_in_one_that_mostly_reads_zero_are_no_new_unit():
     rows = 999.0 * (torch.arange(1000)[:, None] < 20).numpy()
     assert in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like such glitches")
+def test_a_new_unit_is_noticed_in_a_column_that_mostly_reads_zero():
+    rows = 400.0 * (torch.arange(1000)[:, None] < 50).numpy()
+    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())

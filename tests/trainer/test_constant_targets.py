@@ -80,3 +80,9 @@ def test_a_share_that_once_varied_is_no_absent_flag_after_months_at_one_value(si
     (kept := keep(model, lambda: torch.nn.Linear(3, 1), 400, 1)).inherited = inherited
     Recipe(model, None).step((torch.randn(32, 3), labels), 0)
     assert kept.is_off != is_kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are counted as the classes 0 and 1")
+def test_a_loops_integer_flags_are_recorded_as_flags(site):
+    flags = torch.stack([0 * FLAGS, FLAGS, FLAGS], 1)
+    assert mix_of(site.bundle.plan, flags.long()) == mix_of(site.bundle.plan, flags)
