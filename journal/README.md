@@ -561,20 +561,29 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Bug 118 again: times in the wrong order, shifted columns, and rows that came or went](bug-118-times-and-row-names.md)
 - [A mended schedule was ignored, a callback ended a site, and a restart repeated epochs](bug-120-mended-schedules-and-callbacks.md)
 - [`plan` accepted a budget that left aligning out (bug 123)](bug-123-plans-without-aligning.md)
+- [A site whose code failed on every row slowed every pass](bug-broken-site-slows-every-pass.md)
 - [A minority of clocks that were ahead began the merge at once](bug-clocks-ahead-begin-the-merge.md)
 - [Targets that never vary were taken for flags](bug-constant-targets.md)
 - [A contributor that never got the model was given no parent](bug-contributor-without-the-parent.md)
 - [A damaged `bundle.json` was believed, and a wrong bundle deleted earlier runs](bug-damaged-or-wrong-bundle.md)
 - [A dead keeper's mates send 3.95 copies, where a test asked for 3.9](bug-dead-keepers-copies.md)
+- [`doctor` failed in the middle of every upgrade](bug-doctor-failed-every-upgrade.md)
 - [One hung disk held up the whole merge](bug-hung-disk.md)
 - [A site that was left out for wrong data judged the seal once it had forgotten that](bug-left-out-site-judges.md)
 - [A month with nothing new ends below its parent](bug-month-ends-below-its-parent.md)
+- [Two ways in which an order still lost the passes, or the run](bug-no-end-without-trainers.md)
 - [After whole passes, one finished neighbour could not serve a latecomer](bug-one-neighbour-was-not-enough.md)
+- [A restored authority gave away the overlay address of a site that had left](bug-overlay-address-reused.md)
 - [A parent's false alarms could not be unlearned](bug-parents-false-alarms-held.md)
 - [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
+- [A poor site's class was unlearned](bug-poor-site-drops-out.md)
 - [Quantisation-aware training that began in floats could not start](bug-qat-that-begins-in-floats.md)
+- [On an uneven roster, `plan` named remedies that did not work, or left aligning out](bug-refusal-named-no-working-remedy.md)
 - [Repeating a `finish` that came too late to move the cutoff ended aligning](bug-repeated-late-finish-ends-aligning.md)
+- [A restart excused harm from too high a rate](bug-restart-excuses-harm.md)
 - [Restarts and resets were paid for in bytes](bug-restarts-run-dry.md)
+- [A retired key kept its open connection to an earlier run](bug-retired-key-kept-an-earlier-run.md)
+- [If every site was excluded, the unit restarted the nodes for ever](bug-run-without-a-model-restarts-for-ever.md)
 - [A salvage misjudged the sites that it goes without](bug-salvage-and-its-lost-sites.md)
 - [`salvage` crashed on a roster with a poor site](bug-salvage-with-a-poor-site.md)
 - [Figures of the scorecard that were false, or missing](bug-scorecard-figures.md)
@@ -584,6 +593,9 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Moderate spikes, or a smaller unit, lost an absent fault](bug-spikes-drag-a-kept-fault-down.md)
 - [A trainer that was starting again counted as lost, and the seal dropped all passes](bug-starting-trainer-counts-as-lost.md)
 - [A latitude that the model had no use for got a task refused](bug-useless-latitude-refused.md)
+- [Holding the passes for absent sites](holding-the-passes.md)
 - [Sites that bring a far code late still get no vote on the scales](late-sites-and-scales.md)
+- [Rare classes in whole passes, with the default metric (bug 123)](rare-rows-in-passes.md)
+- [Rates sank in long runs of sketched passes (bug 123)](rates-in-long-runs.md)
 - [The table of months](table-of-months.md)
 - [The one limit of the byte cap](what-a-lost-disk-forgets.md)

@@ -1,8 +1,8 @@
 # What bounds the gap of turns
 
 **Decision:** the step and the schedule stay as they are, and the gap at 5 models is not closed. Two changes that gained on small copies of `gearbox`
-gained nothing at full size, and lost on other workloads. A third, `experiments/step/rates.patch`, makes 10 models better than 5 and changes
-nothing at 5. It should go in once it has held on real nodes and in a small fleet with over 400 passes. One bug was found on the way, and is fixed.
+gained nothing at full size, and lost on other workloads. A third, `rates`, makes 10 models better than 5 and changes
+nothing at 5. [Another form of it](rates-in-long-runs.md) has since shipped, and its patch is in efd644e6. One bug was found on the way, and is fixed.
 
 Every figure is one run at 600 sites with pooled gradients in bfloat16. Runs start from the initial weights, since a gossiped average costs
 about three core-hours, so compare only within a table. No GPU could be had, and `experiments/step/unrun_sweeps.txt` is what was meant for one.

@@ -24,7 +24,7 @@ def command(bundle_path: Path, quick: bool, anyway: bool, give_up: bool, as_json
     """End training now, and merge. It takes the observer's bundle, and cannot be undone.
 
     A few sites are given a signed order, which they pass on to the rest. With --quick, or as the run's first order
-    while the fleet aligns, it ends aligning too, and the fleet seals the best model that it has so far.
+    while the fleet aligns, it ends aligning too, and the fleet judges the passes that it has made so far.
     While the passes wait for absent sites, an order without --quick only lets them go on.
     """
     bundle = Bundle.open(bundle_path)

@@ -18,7 +18,8 @@ from skerry.fleet.bundle import Bundle
 def command(context: click.Context, bundle_path: Path, as_json: bool) -> None:
     """Run one site, and resume if it ran before.
 
-    The site trains, merges, and then stays to serve latecomers: by default, until its neighbours have the result too.
+    The site trains, merges, and then stays to serve latecomers: by default for a third of the duration, and then
+    until its neighbours have the result too.
     SIGTERM or Ctrl-C writes a checkpoint and stops it.
     The exit status is 3 if it holds the final model but was excluded from it, and 4 if every site was.
     """
