@@ -141,7 +141,7 @@ def test_last_months_model_beside_a_new_bundle_fails_verify_and_status_names_it(
     assert skerry("verify", bundle.site_model_path).returncode == 0
     plan = replace(bundle.plan, name="next-month")
     (bundle.path / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
-    (bundle.path / SETTINGS_FILE).write_bytes(msgspec.json.encode(replace(bundle.settings, plan=plan.digest)))
+    (bundle.path / SETTINGS_FILE).write_bytes(replace(bundle.settings, plan=plan.digest).encode())
     verified = skerry("verify", bundle.site_model_path)
     assert verified.returncode == 1
     for said in verified.stdout, skerry("status", bundle.path).stdout:
