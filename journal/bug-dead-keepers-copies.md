@@ -8,4 +8,4 @@ Only the three mates have those, so each sends 8/12 of a copy more: 3.22 + 0.71 
 
 A run gets under that only if some pieces leave those four members before they are cut off. One more write at each start changed the timing enough to give 3.86, with no change to the keeping.
 
-**No fix is possible,** and the case that was expected to fail is gone. The same story is still held to 4.0, and to 3.9 at 12.1 bits.
+**No fix is possible.** The case of 3.9 passes today by that timing alone, and another change of timing can fail it again.

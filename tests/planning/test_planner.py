@@ -48,6 +48,7 @@ def test_the_reference_budget_is_spent_and_none_of_it_on_precision():
     assert expected.unspent_bytes < 0.05 * M
     assert expected.commit_floor_s <= expected.model_time_s
     assert expected.merge_bytes > expected.bytes_by_purpose["gossip"] >= 1.28 * M - plan.align.visits.closing_bytes
+    assert expected.bytes_by_purpose["gossip"] >= 1.13 * M
 
 
 def test_without_aligning_the_plan_is_one_lean_commit_at_the_cutoff():

@@ -48,6 +48,7 @@ def test_a_site_that_dies_once_its_thirds_are_out_is_still_counted():
     [
         (None, 4.0),
         (12.1, 3.9),
+        (None, 3.9),
     ],
 )
 def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):

@@ -120,7 +120,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     checksum: str | None = None  # None up to 0.9.0
 
     def encode(self) -> bytes:
-        fields = msgspec.json.decode(msgspec.json.encode(self))
+        as_read = msgspec.json.decode(msgspec.json.encode(self), type=Settings)  # 8 and 8.0 have other checksums
+        fields = msgspec.json.decode(msgspec.json.encode(as_read))
         return msgspec.json.encode(fields | {"checksum": _checksum(fields)})
 
     @classmethod
