@@ -9,3 +9,4 @@
 
 **Left.** The second is a refusal, and the run is still not possible without rows at planning or a suitable optimizer. Sites would have to agree on scales before their first step.
 A loop is not refused, since its own rate may suit raw units. The trial goes by the loss, so it can miss the ruin of very rare faults.
+With such faults only some sites may refuse, and the others then wait for a quorum, as an independent test showed.
