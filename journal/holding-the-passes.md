@@ -39,6 +39,7 @@ A member that had been cut off for long noticed only after 1,000 s that the othe
 `python -m simulator --healing` demands that each heavy site is in about as many passes as in the twin.
 
 **Cost.** A death of over a tenth of the weight makes a run use most of its spare time. The death of the only site with a common class makes it late by the remaining passes, unless `finish` lets them go on.
+A site that returns after a hold in vain copies its roll calls too: a simulated fleet of four then made 46 of 48 passes.
 The baton has three bits more for each site while any is absent.
 
 **What remains.** Sites that are away for longer than the wait cannot be told from dead ones, and cost as much as before. Readings of a site's own are in no record, so they get only the wait for its weight.

@@ -54,7 +54,11 @@ def test_all_sites_make_their_passes_though_one_leaves_in_most_of_them(sites, ce
         assert duration_s(fleet) < 4 * fleet.plan.align.expected_s
 
 
-def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypatch):
+HAS_SENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a root that has sent costs two passes a slice")
+
+
+@pytest.mark.parametrize("may_send", [False, pytest.param(True, marks=HAS_SENT)])
+def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypatch, may_send):
     leave_no_spare_time(monkeypatch)
     with aligning(12, **FAR) as (fleet, trouble):
         run_to_pass(fleet, 1)
@@ -63,7 +67,7 @@ def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypat
             run_to_pass(fleet, log_of(fleet, 0).end.passes + 2)
         for site in 9, 10, 11:
             fleet.start(fleet.machines[site])
-        for machine in fleet.machines:  # so that the root, if it is a little ahead, has sent nothing when it leaves
+        for machine in () if may_send else fleet.machines:  # since the root may be a little ahead when it leaves
             machine.incarnation.learner.gradient_s = fleet.plan.link.round_trip_s
         while log_of(fleet, 0).end.absent:
             run_to_pass(fleet, log_of(fleet, 0).end.passes + 1)
