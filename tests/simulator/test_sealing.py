@@ -220,7 +220,7 @@ def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_a
 
 
 @pytest.mark.parametrize(("lost", "sealed", "reason"), [(1, [1000], None), (9, [], UNSCORED), (12, [], UNSCORED)])
-def test_lost_trainers_are_awaited_only_if_they_matter_and_as_long_as_sites_that_are_down(lost, sealed, reason):
+def test_lost_trainers_are_awaited_only_if_they_matter_and_only_until_the_deadline(lost, sealed, reason):
     with sealing() as (fleet, _):
         until_all(fleet, "averaged")
         for machine in fleet.machines[:lost]:
@@ -228,9 +228,8 @@ def test_lost_trainers_are_awaited_only_if_they_matter_and_as_long_as_sites_that
             machine.incarnation.learner.is_trainer_lost = True
             fleet.record(machine, "FAULT lost trainer")
         assert (sealed_passes(fleet), final(fleet).cut_short) == (sealed, reason)
-        due_s = max(fleet.plan.duration_s, fleet.events("sealing")[0].time_s + LEAST_TRAINERS_S)
-        patience_s, late_s = fleet.plan.link.patience_s, fleet.events("sealed")[0].time_s - due_s
-        assert sealing_s(fleet) < patience_s / 2 if sealed else 0 < late_s < LEAST_TRAINERS_S / 8 + patience_s
+        patience_s, late_s = fleet.plan.link.patience_s, fleet.events("sealed")[0].time_s - fleet.plan.duration_s
+        assert sealing_s(fleet) < patience_s / 2 if sealed else 0 < late_s < patience_s / 2
 
 
 def test_scores_count_although_their_cell_has_no_majority():

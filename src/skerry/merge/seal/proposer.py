@@ -210,6 +210,8 @@ class Proposer:
             hold_s = min(
                 HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8, seldom_s * (not self._is_hurried(0)))
             )
+            if early_s > 0 and (left_s := self._time_left_s()) > 0:  # so that the last round begins at the deadline
+                hold_s = min(hold_s, max(left_s, context.patience_s / 2))
 
     async def _await_news(self, until_at: float) -> None:
         """Such as an order to finish, or a missing site that is back."""
