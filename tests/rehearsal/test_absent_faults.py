@@ -81,7 +81,7 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     command = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(path)]) + " {index} " + trainer
     kill = {"kind": "kill", "sites": [1], "at": "checkpoint", "lasts": "1s"}
     fleet = {"sites": 4, "run": {"task": str(path)}, "training": {"steps": 256, "init_from": str(parent)}}
-    run = Rehearsal(tmp_path, [kill], ["--loop", command] * (trainer != "task"), duration="75s", **fleet)
+    run = Rehearsal(tmp_path, [kill], ["--loop", command] * (trainer != "task"), **fleet)
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
     before = recalls(task, parent)
     for name in ("average", "final"):
