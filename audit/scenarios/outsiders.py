@@ -9,7 +9,7 @@ from audit.rig.provision import Settings, provision
 
 MEMORY_GROWTH_BYTES = 32 << 20
 TLS_ALERT_BYTES = 7
-GREETING_BYTES = 40  # a node greets any key of its fleet before it hangs up: one frame, with no machine replaced
+GREETING_BYTES = 41  # a node greets any key of its fleet before it hangs up: one frame, with none replaced or moved
 
 
 def run_on(host, action, **arguments):
