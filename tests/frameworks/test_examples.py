@@ -55,7 +55,8 @@ def test_lightning_trains_and_anneals_by_epochs_and_resumes_after_a_kill(tmp_pat
     for site in sites:
         assert_holds_final(torch.load(site.folder / "net.pt"), site)
         rates = scalars(max(site.folder.glob("lightning_logs/*")), "rate")
-        assert len({*rates}) > 1 and rates == sorted(rates, reverse=True)
+        assert rates == sorted(rates, reverse=True) and rates[-1] < 3e-4  # that of the last epoch
+        assert len({*rates}) > 1 or site is sites[1]  # which may be back only for that epoch
 
 
 def test_accelerate_trains_in_bfloat16_and_logs_to_tensorboard_and_onnx_computes_the_final_model(tmp_path):
