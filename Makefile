@@ -1,7 +1,7 @@
 BIN := .venv/bin
 # Many tests run a fleet of processes against the clock, so each worker gets about four cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-# These only compute, on virtual time or on none, so each core gets a worker.
+# These only compute, on virtual time or on none, so they take whatever the fleets leave of each core.
 SIMULATED := tests/simulator tests/learning tests/whole tests/planning
 
 .PHONY: demo quick test lint install
@@ -13,8 +13,8 @@ quick: install
 	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(shell nproc) -m "not slow"
 
 test: lint
-	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(shell nproc) $(SIMULATED); status=$$?; \
-	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(JOBS) $(SIMULATED:%=--ignore=%) && exit $$status
+	OMP_NUM_THREADS=1 nice -n 19 $(BIN)/pytest -n $(shell nproc) $(SIMULATED) & \
+	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(JOBS) $(SIMULATED:%=--ignore=%); status=$$?; wait $$! && exit $$status
 
 lint: install
 	$(BIN)/ruff check .
