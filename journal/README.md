@@ -599,3 +599,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Rates sank in long runs of sketched passes (bug 123)](rates-in-long-runs.md)
 - [The table of months](table-of-months.md)
 - [The one limit of the byte cap](what-a-lost-disk-forgets.md)
+
+## Bugs and decisions of 0.11.0
+
+- [A listener told addresses to a key under another's name](bug-addresses-told-before-the-name.md)

@@ -1,10 +1,14 @@
 """A site has a new address, which only its own bundle lists."""
 
 import socket
+from contextlib import suppress
 
 import pytest
 
-from skerry.net.addresses import AddressBook
+from skerry.formats.plan import OBSERVER
+from skerry.net.addresses import AddressBook, Listing
+from skerry.net.tls.greeting import Greeting
+from skerry.net.transport import Unreachable
 from skerry.storage.records import Record
 from tests.net.harness import fleet_of, on_loop, until
 
@@ -47,3 +51,19 @@ def test_the_latest_bundle_counts_in_whatever_order_they_are_heard_of():
     for host, written_unix_s in ("older", 1), ("moved", 3), ("listed", 5), ("between", 4):
         book.hear(AddressBook([(host, 1)], written_unix_s).to_tell(0))
         assert book.to_try(0) == [("moved", 1)] * (host == "moved") + [("listed", 1)]
+
+
+@pytest.mark.parametrize(("holder", "told"), [(1, {3}), (2, set()), (OBSERVER, set())])
+@on_loop
+async def test_a_listener_tells_only_moves_and_only_to_a_site_under_its_own_name(tmp_path, monkeypatch, holder, told):
+    heard, check = [], Greeting.check
+    monkeypatch.setattr(Greeting, "check", lambda own, body: heard.append(check(own, body)) or heard[-1])
+    async with fleet_of(tmp_path, sites=4) as fleet:
+        book = AddressBook(fleet.addresses, 1)
+        book.hear({3: Listing(2, fleet.reserve())})
+        await fleet.start(0, addresses=book)
+        caller = await fleet.start(1, identity=fleet.identity(holder))
+        with suppress(Unreachable):
+            await caller.ask(0)
+        await until(lambda: len(heard) >= 2)
+        assert heard[1].addresses.keys() == told

@@ -1,6 +1,6 @@
 """Where each site is dialled: at the address in this machine's bundle, or at one from a later bundle.
 
-Every greeting between sites carries the sender's own address, and the latest moves that it has heard of. So a site
+A greeting between sites carries the latest moves that its sender has heard of, and a dialler's own address. So a site
 that has moved needs only its own new bundle. The bundle's address is still tried, in case the other does not lead there
 from here. The handshake proves who answers, so a wrong address costs only a dial.
 """
@@ -43,8 +43,11 @@ class AddressBook:
     def note_answer(self, site: int, address: Address) -> None:
         self._answered[site] = address
 
+    def latest_moves(self) -> dict[int, Listing]:
+        return dict(sorted(self._moves.items(), key=lambda move: move[1])[-MOST_TOLD:])
+
     def to_tell(self, me: int) -> dict[int, Listing]:
-        return dict(sorted(self._moves.items(), key=lambda move: move[1])[-MOST_TOLD:]) | {me: self._listed[me]}
+        return self.latest_moves() | {me: self._listed[me]}
 
     def hear(self, listings: Mapping[int, Listing]) -> None:
         """Only from a site of this run whose key is not retired. A move is rare enough to write on the event loop."""

@@ -76,7 +76,8 @@ class Handshakes:
         if generation < self._generations.least(name):
             raise Mismatch(_RETIRED)
         self._generations.meet(name, generation)
-        own = self._with_addresses(replace(self._greeting, generations=self._generations.by_index()))
+        addresses = {} if self._greeting.process is None else self._addresses.to_tell(self.index)
+        own = replace(self._greeting, generations=self._generations.by_index(), addresses=addresses)
         await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=own.encode()))
         greeting, frames = await _greeting(stream)
         return PeerInfo(self._hear(name, generation, own.check(greeting)), generation, frames, told=own.generations)
@@ -97,7 +98,8 @@ class Handshakes:
         has_left = bool(earlier_plan) and name not in (OBSERVER_NAME, *(site.name for site in self._plan.sites))
         retired = has_left or generation < self._generations.least(name)
         own = replace(own, retired=retired, generations={} if earlier_plan else self._generations.by_index())
-        own = own if retired or earlier_plan or peer in OBSERVERS else self._with_addresses(own)
+        if name == self.name_of(peer) != OBSERVER_NAME and not retired and not earlier_plan:
+            own = replace(own, addresses=self._addresses.latest_moves())
         await stream.send(Frame(Kind.GREETING, purpose, body=own.encode()))
         stream.flush()
         if retired:
@@ -110,9 +112,6 @@ class Handshakes:
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
         process = None if peer in (*OBSERVERS, self.index) else self._hear(name, generation, theirs)
         return PeerInfo(process, generation, frames, told=own.generations)
-
-    def _with_addresses(self, own: Greeting) -> Greeting:
-        return own if own.process is None else replace(own, addresses=self._addresses.to_tell(self.index))
 
     def _hear(self, name: str, generation: int, theirs: Greeting) -> int | None:
         """Returns the peer's process. Its key may have been retired during the handshake."""
