@@ -20,7 +20,8 @@ Each is one run of the learning simulator, on seed 1.
 None is within 2 points. The best has two rounds of gossip, in which sites with raw readings could not agree on their scales. So no split ships.
 
 **Fix.** `plan` refuses such a budget, and names the least that pays for aligning. So does the refusal of a budget that cannot pay for the merge, since a second refusal would otherwise follow the first.
-`align = false` takes the average anyway. A user who has set `gossip.budget`, `precision` or `align_time` has divided the run by hand, and still gets the note.
+`align = false` takes the average anyway. At first a user who had set `gossip.budget`, `precision` or `align_time` still got only the note.
+None of those asks for the average, and three examples set `align_time`, so 0.11.0 deleted that exception. Too short an `align_time` is refused with one that is enough.
 Durations had the same mistake: the least one that a refusal named was too short for aligning. They are now treated alike.
 
 **What remains.** With aligning, that model scores 92 on six models, 93.7 on seven, 94.0 on eight and 94.3 on twelve.

@@ -18,4 +18,5 @@
 **Test.** `test_one_refusal_names_all_that_an_uneven_roster_needs`.
 
 **Cost.** A refusal for a poor site among 600 takes 6 s, where it took 2. Accepted plans with aligning are as before.
-Refusing 10 minutes for 2,000 sites and a model of 48 MB takes minutes, as it did before: each try of a schedule that cannot fit takes 5 s.
+Refusing 10 minutes for 2,000 sites and a model of 48 MB took minutes, since the sizes of passes that each try goes through did not fit their cache.
+From 0.11.0 they do, and it takes 8 s. That has no test, since it could only assert a speed.

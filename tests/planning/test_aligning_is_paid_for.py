@@ -74,3 +74,25 @@ def test_one_refusal_names_all_that_an_uneven_roster_needs(tmp_path, sites, poor
         planned(f"{poor} MB", f"{poor / 2} MB", duration)
     budget, *longer = re.findall(r"at least ([\d.]+ \w+)", str(refusal.value))
     assert planned(budget, budget, *longer or [duration]).align
+
+
+BY_HAND = [{"merge": {"precision": "8 bits"}}, {"gossip": {"budget": "30 kB"}}, {"merge": {"align_time": "1h"}}]
+
+
+@pytest.mark.parametrize("sections", BY_HAND)
+def test_a_run_that_is_divided_by_hand_must_pay_for_aligning_too(plan, sections):
+    for models in (2, 4, 5, 5.5, 6):
+        try:
+            found = plan(f"{models} models", **sections)
+        except BadInput as refusal:
+            found = plan(re.search(r"at least ([\d.]+ \w+)", str(refusal))[1], **sections)
+        assert found.align, models
+
+
+@pytest.mark.parametrize("merge", [{}, {"turns": "whole", "cell_size": 4}])
+@pytest.mark.parametrize("budget", ["4 models", "20 models"])
+def test_too_short_an_align_time_is_refused_with_one_that_is_enough(plan, budget, merge):
+    with pytest.raises(BadInput, match=r"merge\.align_time: 1 s is too short") as refusal:
+        plan(budget, merge=merge | {"align_time": "1 s"})
+    *richer, longer = re.findall(r"at least ([\d.]+ \w+)", str(refusal.value))
+    assert plan(*richer or [budget], merge=merge | {"align_time": longer}).align

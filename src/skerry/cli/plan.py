@@ -194,10 +194,7 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
     elif fleet.gossip.budget is None and expected.unspent_bytes > expected.budget_bytes / 10:
         notes.append("The links, the duration and the steps leave no use for more of the budget.")
     if fleet.merge.align and not plan.align:
-        notes.append(
-            "Aligning does not fit, so the final model is the plain average of the sites' own."
-            " Raise the budget or the duration."
-        )
+        notes.append("merge.align_time is 0, so the final model is the plain average of the sites' own.")
     return [*notes, *_uneven_notes(plan, expected)]
 
 

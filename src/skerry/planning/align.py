@@ -261,7 +261,7 @@ class _Planner:
         return _sized(max(0, count - 1), costs, width)[0]
 
 
-@lru_cache(4096)
+@lru_cache(2**16)  # every size at every width of 2,000 sites, which a refusal goes through many times
 def _sized(rung: int, costs: Costs, width: int) -> tuple[SumSize, int]:
     """A pass, and what it costs."""
     payload_bytes = int(LEAST_PASS_BYTES * SIZE_STEP**rung)

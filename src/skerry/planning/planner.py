@@ -40,7 +40,7 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
     try:
         check_one_relay(fleet.overlay)
         request = request_of(fleet, layout, initial_digest, parent)
-        return _aligning_plan(request) if _must_align(request) else plan_for(request)
+        return _aligning_plan(request) if request.align and request.align_s != 0 else plan_for(request)
     except BadInput as error:
         raise BadInput(f"{fleet.path}: {error}") from None
 
@@ -145,6 +145,11 @@ def _refusal(request: PlanRequest, enough: PlanRequest) -> str:
             f" {format_bytes(min(slowest.up_bytes_s, slowest.down_bytes_s))}/s."
             f" Make it at least {format_duration(_rounded_up(enough.duration_s))}."
         )
+    if request.align_s and enough.align_s and enough.align_s > request.align_s:
+        problems.append(
+            f"merge.align_time: {format_duration(request.align_s)} is too short for aligning."
+            f" Make it at least {format_duration(_rounded_up(enough.align_s))}."
+        )
     problems = problems or ["run.budget and run.duration leave no room for aligning. Raise both by far."]
     if merges and request.turns == "whole":
         problems.append('Or set turns = "auto" under [merge], whose passes may need less.')
@@ -188,11 +193,6 @@ def _budgets_below(request: PlanRequest, least_bytes: int) -> str:
     return " and ".join(["run.budget"] * (common_bytes < least_bytes) + [f"the budget of {others}"] * bool(others))
 
 
-def _must_align(request: PlanRequest) -> bool:
-    """Unless the user has divided the bytes or the time by hand. See journal/bug-123-plans-without-aligning.md."""
-    return request.align and not (request.gossip_bytes or request.precision) and request.align_s is None
-
-
 def _enough_to_merge(request: PlanRequest) -> PlanRequest:
     def pays(budget_bytes: int) -> bool:
         return _option(request, budget_bytes, _bits(request)).spare_bytes >= 0
@@ -209,6 +209,8 @@ def _enough_to_align(request: PlanRequest) -> PlanRequest:
         least_bytes, least_s = _least_bytes(tried), tried.duration_s
         printed = _with_at_least(request, least_bytes, _rounded_up(least_bytes))
         printed = _lasting(printed, _rounded_up(least_s)) if least_s > request.duration_s else printed
+        if tried.align_s and tried.align_s != request.align_s:
+            printed = _aligning_for(printed, _rounded_up(tried.align_s))
         return _aligns(view(tried)) and _aligns(view(printed))
 
     def richer(start: PlanRequest, view: _View) -> PlanRequest:
@@ -219,7 +221,11 @@ def _enough_to_align(request: PlanRequest) -> PlanRequest:
         view = partial(_with_overlay_paid, start)
         return _raised(lambda factor: _lasting(start, factor * start.duration_s), partial(works, view))
 
+    def with_more_align_time(start: PlanRequest, align_s: float) -> PlanRequest:
+        return _raised(lambda factor: _aligning_for(start, factor * align_s), partial(works, _endless))
+
     enough = richer(_enough_to_merge(request), _unhurried)
+    enough = with_more_align_time(enough, request.align_s) if request.align_s else enough
     for _ in range(MOST_ROUNDS):
         if works(_as_it_is, enough := richer(longer(enough), _as_it_is)):
             return enough
@@ -265,8 +271,16 @@ def _with_overlay_paid(shorter: PlanRequest, request: PlanRequest) -> PlanReques
     return dataclasses.replace(request, sites=tuple(sites), relays=0)
 
 
+def _aligning_for(request: PlanRequest, align_s: float | None) -> PlanRequest:
+    return dataclasses.replace(request, align_s=align_s)
+
+
+def _endless(request: PlanRequest) -> PlanRequest:
+    return _lasting(_with_overlay_paid(request, request), 1000 * request.duration_s)
+
+
 def _unhurried(request: PlanRequest) -> PlanRequest:
-    return dataclasses.replace(_with_overlay_paid(request, request), duration_s=1000 * request.duration_s, align_s=None)
+    return _aligning_for(_endless(request), None)
 
 
 def _rounded_up(amount: float) -> float:
