@@ -603,3 +603,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 ## Bugs and decisions of 0.11.0
 
 - [A listener told addresses to a key under another's name](bug-addresses-told-before-the-name.md)
+- [`status` blamed peers for a site's own pause](bug-unnamed-pause.md)

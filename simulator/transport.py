@@ -135,6 +135,9 @@ class SimulatedTransport:
             if watchdog:
                 watchdog.cancel()
 
+    def is_paused(self, peer: int) -> bool:
+        return self._redials.is_paused(peer, self.process.time())
+
     def is_slow(self, share: float = 0.5) -> bool:
         return self._felt_speed < share
 

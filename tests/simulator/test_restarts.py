@@ -52,6 +52,18 @@ def test_a_fleet_whose_connections_keep_breaking_has_the_bytes_to_finish_once_th
         assert contributors(fleet)
 
 
+def test_a_site_names_the_pause_that_outlasts_its_broken_connections():
+    small = {"parameters": 83_000, "budget_models": 3, "precision": 6, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
+    with story(6, duration_s=200, passes=None, **small) as (fleet, trouble):
+        heal = trouble.add_noise(Noise(lost=0.3))
+        fleet.run_for(600)
+        heal()
+        fleet.run_for(10)
+        waits = [status(fleet, site).waiting for site in range(6)]
+        assert all(each[0].what == "a quorum of its cell" for each in waits)
+        assert sum("calls kept failing" in each[-1].what for each in waits) > 3
+
+
 def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_its_bill(monkeypatch):
     def counted(link, now_s, left_s, size_bytes, *, bulk, receive=Link.receive):
         if link is fleet.machines[0].link:

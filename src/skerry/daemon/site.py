@@ -35,6 +35,7 @@ CRAWLING_SHARE = (
 ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its calls
 OWN_MARGINS = 16  # what a site keeps for its own restarts, unless a neighbour is late. A lost disk takes up to three
 
+REDIAL = "a pause before it calls again, as its calls kept failing"
 SPENT = "a new run, as its budget is spent"
 NO_MODEL = "every site was excluded, so there is no model; each site's log says why"
 
@@ -241,5 +242,12 @@ class Site:
         if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting(SPENT, ()),)
-            return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)
-        return tuple(self._merge.waiting()) if self._commit.begun.is_set() else ()
+            return self._with_pause(Waiting("a quorum of its cell", self._context.names_down(self._context.members)))
+        return self._with_pause(*self._merge.waiting()) if self._commit.begun.is_set() else ()
+
+    def _with_pause(self, *waits: Waiting) -> tuple[Waiting, ...]:
+        """A peer that looks down may only not be called."""
+        context, awaited = self._context, {name for wait in waits for name in wait.sites}
+        paused = context.names_down(filter(self._host.transport.is_paused, context.topology.neighbours(self.index)))
+        names = tuple(name for name in paused if name in awaited)
+        return (*waits, Waiting(REDIAL, names)) if names else waits

@@ -85,6 +85,9 @@ class Connector:
         for stream in self._unproven:
             stream.close(reason)
 
+    def is_paused(self, peer: int) -> bool:
+        return self._redials.is_paused(peer, time.monotonic())
+
     async def dial(self, peer: int, mss_bytes: int) -> None:
         if self.listener and not self._redials.may_dial(peer, time.monotonic()):  # a visitor has no budget to protect
             raise ConnectionError("it has been dialled in vain too often, and is left alone for a while")

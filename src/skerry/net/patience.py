@@ -110,7 +110,10 @@ class Resets:
     def may_dial(self, peer: int, now_s: float) -> bool:
         """Whoever asks has lost the connection."""
         self._note_broken(peer, now_s)
-        return now_s >= self._next_s.get(peer, -math.inf)
+        return not self.is_paused(peer, now_s)
+
+    def is_paused(self, peer: int, now_s: float) -> bool:
+        return now_s < self._next_s.get(peer, -math.inf)
 
     def note_connected(self, peer: int, now_s: float) -> None:
         self._note_broken(peer, now_s)
@@ -143,7 +146,10 @@ class Redials:
         self._resets = Resets(plan, is_short)
 
     def may_dial(self, peer: int, now_s: float) -> bool:
-        return self._resets.may_dial(peer, now_s) and now_s >= self._next_s.get(peer, -math.inf)
+        return self._resets.may_dial(peer, now_s) and not self.is_paused(peer, now_s)
+
+    def is_paused(self, peer: int, now_s: float) -> bool:
+        return self._resets.is_paused(peer, now_s) or now_s < self._next_s.get(peer, -math.inf)
 
     def note_connected(self, peer: int, now_s: float, *, is_visitor: bool = False) -> None:
         if peer in self._next_s:  # what kept it away may have kept the others away

@@ -151,6 +151,9 @@ class TcpTransport:
                 if is_gossip or answer:
                     raise
 
+    def is_paused(self, peer: int) -> bool:
+        return self._link_state is not None and self._connector.is_paused(peer)
+
     def is_slow(self, share: float = 0.5) -> bool:
         return self._link_state is not None and self._link_state.slow_link.is_slow(share)
 

@@ -57,6 +57,9 @@ class Transport(Protocol):
         kept from flooding our downlink. If the call fails or is cancelled, `arrived` holds the start of the answer.
         """
 
+    def is_paused(self, peer: int) -> bool:
+        """Whether this site would not dial `peer` now, because its dials kept failing or their connections breaking."""
+
     def is_slow(self, share: float = 0.5) -> bool:
         """Whether this site's own link lately carried less than this share, at most half, of its planned rate."""
 
