@@ -604,3 +604,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 - [A listener told addresses to a key under another's name](bug-addresses-told-before-the-name.md)
 - [`status` blamed peers for a site's own pause](bug-unnamed-pause.md)
+- [Why each limit has no fix](why-these-are-limits.md)

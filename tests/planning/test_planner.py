@@ -68,6 +68,16 @@ def test_a_larger_budget_is_put_to_use():
     assert forecast(plan_for(request(models=30, duration_s=6 * 3600, turns="sketch"))).sent_bytes > 25 * M
 
 
+@pytest.mark.parametrize("hours", [6, 72])
+def test_by_default_a_larger_budget_is_put_to_use_unless_the_passes_fill_their_time(hours):
+    usual, rich = (plan_for(request(models=models, duration_s=hours * 3600)) for models in (5, 30))
+    assert rich.align.passes(len(rich.cells)) > 1.5 * usual.align.passes(len(usual.cells))
+    if hours == 6:
+        assert rich.align.expected_s > 0.6 * rich.align.duration_s and rich.cutoff_s < 0.51 * rich.duration_s
+    else:
+        assert forecast(rich).unspent_bytes < M
+
+
 def test_gossip_passes_the_merge_when_told_to():
     told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole", turns="sketch")))
     assert told.bytes_by_purpose["gossip"] > 18 * M

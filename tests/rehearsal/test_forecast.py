@@ -91,6 +91,12 @@ def test_several_budgets_draw_the_gap_against_the_bill(skerry):
     assert any(line.startswith("No plan for 1 kB") and "cannot pay" in line for line in lines)
 
 
+def test_a_richer_budget_has_a_higher_bill(skerry):
+    lines = skerry("--threads", "1", "--budget", "400 kB", "--budget", "250 kB").stdout.splitlines()
+    poor, rich = (float(line.split(")")[1].split()[0]) for line in lines if line[:1].isdigit())
+    assert 0 < poor < rich <= 6.4
+
+
 def test_rows_that_do_not_fit_are_sampled(skerry):
     task = TASK.replace("arange(400)", "arange(500_000)")
     found = json.loads(skerry("--json", "--memory", "600 MB", task=task).stdout)
