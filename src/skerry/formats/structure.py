@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 SCALES_PREFIX = "skerry.scales:"  # of the names of tensors that are no part of the user's model
 PROBE_TOLERANCE = 1e-3  # as a share of the typical result
@@ -54,6 +54,7 @@ class Structure(Struct, frozen=True):
     copies: tuple[tuple[str, str], ...] = ()  # a frozen weight, and the trained one that it starts as a copy of
     held: tuple[str, ...] = ()  # untrained tensors that training changes, and on whose values sites must agree
     scalings: tuple[Scaling, ...] = ()
+    has_quantizers: bool | UnsetType = UNSET  # whose ranges the passes move. Plans up to 0.10.0 do not say so
 
 
 class Example(Struct, frozen=True, omit_defaults=True):

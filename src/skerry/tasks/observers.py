@@ -4,6 +4,7 @@ They begin as infinities, or with no shape until the first batch.
 """
 
 import sys
+from typing import Any
 
 import torch
 from torch import nn
@@ -24,3 +25,12 @@ def start_observers(model: nn.Module) -> nn.Module:
             for bound in module.buffers(recurse=False) if isinstance(module, observers.ObserverBase) else ():
                 bound.nan_to_num_(posinf=0, neginf=0)
     return model
+
+
+def quantizers_in(model: nn.Module) -> dict[str, Any]:
+    """By path: torch's own, with an observer that keeps nothing but a range."""
+    if (own := sys.modules.get("torch.ao.quantization")) is None:
+        return {}
+    found = {path: each for path, each in model.named_modules() if isinstance(each, own.FakeQuantize)}
+    observers = own.MinMaxObserver, own.PerChannelMinMaxObserver
+    return {path: each for path, each in found.items() if isinstance(each.activation_post_process, observers)}

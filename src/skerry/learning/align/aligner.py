@@ -182,8 +182,11 @@ class Aligner:
             self._remainders, self._gradients = Remainders(shared.descent, self._plan.settings.kept), {}
         values = self._remainders.values(self._gradients, self._gradient_rows)
         self._gradients = {}
-        losses = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))] if shared.is_judged else []
-        addends = self._sent = deal(losses, values, self._rows, size)
+        if shared.is_judged:
+            exact = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))]
+        else:
+            exact = [shared.ranges.take(shared.notes.steps)]
+        addends = self._sent = deal(exact, values, self._rows, size)
         self._remainders.remove(gather(addends, len(values)).rounded)
         return addends
 

@@ -41,10 +41,10 @@ class NormSurvey:
         self.size = sum(2 * norm.num_features for norm in self._norms.values())
         self._seen: Seen = {}
         self._hooks: list[RemovableHandle] = []
-        weakref.finalize(self, _remove, self._hooks)
+        weakref.finalize(self, remove_hooks, self._hooks)
 
     def watch(self, is_on: bool) -> None:
-        _remove(self._hooks)
+        remove_hooks(self._hooks)
         self._seen.clear()
         for index, norm in enumerate(self._norms.values()) if is_on else ():
             self._hooks.append(norm.register_forward_pre_hook(partial(_see, self._seen, index)))
@@ -78,6 +78,6 @@ def _see(seen: Seen, index: int, norm: nn.modules.batchnorm._BatchNorm, argument
         seen.setdefault(index, []).append(torch.stack(moments))
 
 
-def _remove(hooks: list[RemovableHandle]) -> None:
+def remove_hooks(hooks: list[RemovableHandle]) -> None:
     while hooks:
         hooks.pop().remove()

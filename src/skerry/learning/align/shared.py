@@ -16,6 +16,7 @@ from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
+from skerry.learning.align.ranges import Ranges
 from skerry.learning.align.slices import gather
 from skerry.learning.masks import Norm, masks_kept, masks_of
 from skerry.learning.resting import RestingInPasses
@@ -102,6 +103,7 @@ class SharedModel:
         self.resting, self._spectral = RestingInPasses(model, average, initial, unmoved), SpectralNorms(model)
         self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
         self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model, self.resting.statistics)
+        self.ranges = Ranges(model, plan.each_pass)
         self._best: dict[str, Tensor] = {}
         self._first_step, self._size = 0, 1.0  # the largest norm that the shared weights have had, or 1
 
@@ -138,7 +140,8 @@ class SharedModel:
         if state[1:]:
             self.descent.load(list(state[1:]))
         self.norms.watch(False)
-        self._lacks_a_site = False
+        self.ranges.watch(False)
+        self.ranges, self._lacks_a_site = Ranges(self.model, self._plan.each_pass), False
         self.turn, self.round, self.done, self._progress, self._first_step = turn, 0, False, 0.0, notes.steps
         self.judge, self.norms = (
             Judge(notes.training_loss, notes.withheld_loss),
@@ -146,6 +149,7 @@ class SharedModel:
         )
         self.weight, self._best = 0.0, {name: weights.clone() for name, weights in self._weights.items()}
         self.norms.watch(notes.is_surveying)
+        self.ranges.watch(True)
         self._resume()
 
     def apply(self, totals: Sequence[bytes], progress: float) -> None:
@@ -159,6 +163,7 @@ class SharedModel:
         is_harmed = self.turn.is_closing and judge.loss_in is not None and judge.gain <= 0
         is_futile = is_harmed and self.round - judge.best_pass > PATIENCE * self.turn.passes + 1
         self.norms.watch(self.notes.is_surveying)
+        self.ranges.watch(True)
         self._resume()
         if is_futile or progress >= 1 or self.round >= self.turn.passes:
             self.stop()
@@ -169,12 +174,14 @@ class SharedModel:
             self._load(self._best)
         self.done = True
         self.norms.watch(False)
+        self.ranges.watch(False)
 
     def end(self) -> Handover:
         self.stop()
-        if self.has_exploded:
+        if self.has_exploded or self.ranges.quantizers.names:  # whose observers may have seen this site's rows since
             self._load(self._best if self.turn.is_closing else self._weights)
-        changed = (name for name in (*self._weights, *self._teachers, *self._spectral.names) if name in self._average)
+        following = *self._teachers, *self._spectral.names, *self.ranges.quantizers.names
+        changed = (name for name in (*self._weights, *following) if name in self._average)
         model = dict(self._average) | {name: to_numpy(self._tensors[name].detach()) for name in changed}
         bits = self._plan.final_bits if self.turn.is_closing else self._plan.correction_bits
         correction = corrections.encode(model, self._average, self._layout, bits, bounded_in_raw_units(self.model))
@@ -191,6 +198,7 @@ class SharedModel:
     def rest(self) -> None:
         self.done = True
         self.norms.watch(False)
+        self.ranges.watch(False)
         self._best.clear()
         vars(self).pop("descent", None)
 
@@ -219,7 +227,7 @@ class SharedModel:
 
     @property
     def _weights(self) -> dict[str, Tensor]:
-        return self.descent.weights | self.norms.statistics
+        return self.descent.weights | self.norms.statistics | self.ranges.statistics
 
     @property
     def _turn_steps(self) -> int:
@@ -241,7 +249,7 @@ class SharedModel:
     def _step(self, totals: Sequence[bytes], progress: float) -> None:
         means, turn = gather(totals, len(self.descent.units)), self.turn
         self._weigh(means.weights)
-        losses = Losses(*means.exact[0][: len(Losses._fields)].tolist())
+        losses = Losses(*means.exact[0][: len(Losses._fields)].tolist()) if self.is_judged else Losses()
         if turn.is_closing or self.judge.loss_in is None:
             self.judge.measure(losses)
         if losses.sites and turn.is_closing:
@@ -249,6 +257,8 @@ class SharedModel:
         if self.judge.keeps(self.round, losses, lacks_a_site=self._lacks_a_site):
             for name, weights in self._weights.items():
                 self._best[name].copy_(weights)
+        if not self.is_judged:
+            self.ranges.follow(self.notes.steps, means.exact[0])
         self.notes.steps += 1
         share, pace, overfit = (turn.end - turn.start) / turn.passes, self._pace(progress), self._overfit
         self.descent.step(means.rounded, pace, max(1 / share, BLIND_PASSES * self.judge.is_blind))
@@ -297,6 +307,7 @@ class SharedModel:
             self.resting.restore()
             constrain(self.model)
             self._spectral.refit()
+            self.ranges.quantizers.refit()
         torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
         self._size = max(self._size, self._norm() if weights else 0.0)
         for copy, original in self._teachers.items() if weights else ():

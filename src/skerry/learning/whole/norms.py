@@ -12,6 +12,7 @@ from functools import partial
 import torch
 from torch import Tensor, nn
 
+from skerry.learning.quantizers import Quantizers
 from skerry.tasks.batchnorm import BatchNorm
 from skerry.tasks.model import layout_of
 
@@ -31,7 +32,8 @@ class Norms:
             if isinstance(module, BatchNorm) and module.track_running_stats and _trains(module)
         }
         self._layers = {prefix: layer for prefix, layer in layers.items() if prefix + "running_var" not in held}
-        self.means = {prefix + "running_mean" for prefix in self._layers}
+        self.quantizers = Quantizers(model)  # whose ranges move as means do
+        self.means = {prefix + "running_mean" for prefix in self._layers} | {*self.quantizers.pooled}
         self.variances = {prefix + "running_var" for prefix in self._layers}
         self._seen: dict[str, list[tuple[int, Tensor]]] = {}  # each batch's errors, after its number of values
 
@@ -40,6 +42,8 @@ class Norms:
         with ExitStack() as undo:
             for prefix, layer in self._layers.items():
                 undo.enter_context(layer.register_forward_pre_hook(partial(self._see, prefix)))
+            for hook in self.quantizers.watch():
+                undo.enter_context(hook)
             yield
 
     def take(self) -> dict[str, Tensor]:
@@ -52,7 +56,7 @@ class Norms:
             if sound := [(count, each) for count, each in batches if each.isfinite().all()]:  # others were skipped
                 mean = torch.stack([count * each for count, each in sound]).sum(0) / sum(count for count, _ in sound)
                 errors[prefix + "running_mean"], errors[prefix + "running_var"] = mean
-        return errors
+        return errors | {name: each * self.quantizers.width(name) for name, each in self.quantizers.take().items()}
 
     def _see(self, prefix: str, layer: BatchNorm, arguments: tuple[Tensor, ...]) -> None:
         if not (torch.is_grad_enabled() and arguments):  # a loop may score other rows between its steps

@@ -63,6 +63,7 @@ class Replica:
         with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
             constrain(self.model)
         self._spectral.refit()
+        self.norms.quantizers.refit()
         for copy, original in self._teachers.items():
             self._tensors[copy].data.copy_(self._tensors[original].data)
         torch.clear_autocast_cache()
@@ -71,7 +72,7 @@ class Replica:
         """The tensors that `load` writes, as the model holds them."""
         return {
             name: to_numpy(self._tensors[name].detach())
-            for name in (*self._arrays, *self._teachers, *self._spectral.names)
+            for name in (*self._arrays, *self._teachers, *self._spectral.names, *self.norms.quantizers.names)
         }
 
     @torch.no_grad()

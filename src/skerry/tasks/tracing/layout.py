@@ -3,12 +3,14 @@
 from collections.abc import Callable, Iterable, Iterator
 
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
 from skerry.formats.layout import Layout
 from skerry.formats.structure import Example, Structure
 from skerry.tasks.objective import Loss
+from skerry.tasks.observers import quantizers_in
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.buffers import changing_tensors, frozen_copies, may_differ_by_choice
 from skerry.tasks.tracing.examples import example_of, labels_for, search
@@ -45,6 +47,7 @@ def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: 
             changing |= changing_tensors(model, calls, made_up(example, integers, first_weight(model)))
             held = changing & may_differ_by_choice(model) - {frozen for frozen, _ in copies}
             structure = replace(structure, held=tuple(spec.name for spec in layout.tensors if spec.name in held))
+            structure = replace(structure, has_quantizers=bool(quantizers_in(model)) or UNSET)
             probe = make_probe(model, loss, example, integers)
             return _marked(replace(layout, structure=structure, untraced="", probe=probe), changing)
     if isinstance(model, Standardized):  # which needs no trace
