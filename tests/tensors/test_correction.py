@@ -4,6 +4,7 @@ import pytest
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tensors.correction import apply, correction_bytes, encode
+from skerry.verify.correction import corrected
 
 LAYOUT = Layout(
     (
@@ -78,3 +79,15 @@ def test_a_scalar_that_is_clamped_ends_on_its_bound(bound):
         average = {"gain": np.array(before), "weight": np.zeros(100, np.float32)}
         model = {"gain": np.array(bound, np.float32), "weight": np.arange(100, dtype=np.float32)}
         assert apply(average, encode(model, average, layout, 3), layout)["gain"] == np.float32(bound)
+
+
+@pytest.mark.parametrize("bounded", [(), ("weight", "half")])
+def test_pruned_weights_ship_as_zeros_although_the_average_has_rounded_them(bounded):
+    average, model = models()
+    for name in "weight", "half":
+        model[name][::2], average[name][::2] = 0, average[name][::2] / 20
+    chunks = encode(model, average, LAYOUT, 5, bounded)
+    found, checked = apply(average, chunks, LAYOUT), corrected(LAYOUT, average, chunks)
+    assert not found["weight"][::2].any() and not found["half"][::2].any()
+    assert (found["weight"] - model["weight"]).std() < 0.3 * 1.5 / 2**5
+    assert all(found[name].tobytes() == checked[name].tobytes() for name in found)

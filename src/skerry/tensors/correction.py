@@ -3,6 +3,7 @@
 The float tensors are laid end to end, and each chunk holds a fixed run of their values. It begins with a float32
 spacing for each tensor in the run, and goes on with the code of each tensor's multiples of that spacing. Spacings come
 from a coarse ladder, so two sites whose weights differ in their last bits write the same bytes for nearly all chunks.
+A negative spacing also sets to 0 what ends nearest to 0, which the average's rounding would leave beside it.
 """
 
 import math
@@ -79,7 +80,10 @@ def apply(average: State, chunks: Sequence[bytes], layout: Layout) -> State:
         codes = rice.decode(chunk[spacings.nbytes :], *(part.stop - part.start for _, part in stretches))
         for (tensor, part), spacing, multiples in zip(stretches, spacings.tolist(), codes, strict=True):
             values = state[tensor.name].reshape(-1)
-            values[part] = move_floats(values[part], multiples.astype(np.float64) * spacing)
+            changes = multiples.astype(np.float64) * abs(spacing)
+            is_zero = spacing < 0 and 2 * np.abs(values[part].astype(np.float64) + changes) <= -spacing
+            values[part] = move_floats(values[part], changes)
+            values[part][is_zero] = 0
     return state
 
 
@@ -98,6 +102,7 @@ class _Grid:
             self._peak, self.moved = max(self._peak, peak), self.moved + int(np.count_nonzero(changes))
             squares += np.einsum("i,i", changes, changes, dtype=np.float64)
         self._spread = math.sqrt(squares / max(1, self.moved))
+        self.sets_zeros = tensor.trainable and bool(self.moved and ((self._now == 0) & (self._before != 0)).any())
         self._extra_bits = min(max(0.0, math.log2(largest / tensor.size) / 2), _MOST_EXTRA_BITS)
         self._fixed_bits = _fixed_bits(tensor)
         self._bounds = (float(np.nanmin(self._now)), float(np.nanmax(self._now))) if self.moved else (0.0, 0.0)
@@ -117,13 +122,17 @@ class _Grid:
         multiples: NDArray[np.float64] = self.round(changes / (spacing or 1))
         rounded, (least, greatest) = self._before[part] + multiples * spacing, self._bounds
         multiples += (changes != 0) * ((rounded < least).astype(int) - (rounded > greatest))
+        if self.sets_zeros:
+            is_zero = self._now[part] == 0
+            multiples[is_zero] = np.rint(changes[is_zero] / spacing)
         return multiples.astype(np.int64)
 
 
 def _chunk(stretches: list[Stretch], grids: dict[str, _Grid], level: int) -> bytes:
     spacings = [grids[tensor.name].spacing(level) for tensor, _ in stretches]
     multiples = (grids[t.name].multiples(part, each) for (t, part), each in zip(stretches, spacings, strict=True))
-    return np.array(spacings, "<f4").tobytes() + rice.encode(*multiples)
+    signed = [-each if grids[t.name].sets_zeros else each for (t, _), each in zip(stretches, spacings, strict=True)]
+    return np.array(signed, "<f4").tobytes() + rice.encode(*multiples)
 
 
 def _chunks(layout: Layout) -> Iterator[list[Stretch]]:

@@ -39,15 +39,18 @@ def corrected(layout: Layout, average: State, chunks: Sequence[bytes]) -> State:
     """Raises `ValueError` for chunks that do not fit the layout."""
     tensors = [tensor for tensor in layout.tensors if tensor.is_float and tensor.size]
     ends = np.cumsum([0, *(tensor.size for tensor in tensors)])
-    changes = np.zeros(ends[-1])
+    changes, zeroing = np.zeros(ends[-1]), np.zeros(ends[-1], np.float32)
     for first, chunk in zip(range(0, len(changes), CHUNK_VALUES), chunks, strict=True):
         cuts = np.unique(ends.clip(first, first + CHUNK_VALUES)).tolist()
         spacings = np.frombuffer(chunk, "<f4", len(cuts) - 1)
         bits = Bits(chunk[spacings.nbytes :])
         for start, stop, spacing in zip(cuts, cuts[1:], spacings.tolist(), strict=False):
-            changes[start:stop] = bits.integers(stop - start).astype(np.float64) * spacing
+            changes[start:stop] = bits.integers(stop - start).astype(np.float64) * abs(spacing)
+            zeroing[start:stop] = -spacing
     state = dict(average)
-    for tensor, change in zip(tensors, np.split(changes, ends[1:-1]), strict=False):
-        values = moved(average[tensor.name], change.reshape(tensor.shape))
+    for tensor, start, stop in zip(tensors, ends, ends[1:], strict=False):
+        change, width = (each[start:stop].reshape(tensor.shape) for each in (changes, zeroing))
+        values = np.array(moved(average[tensor.name], change))
+        values[(width > 0) & (2 * np.abs(average[tensor.name].astype(np.float64) + change) <= width)] = 0
         state |= dict.fromkeys((tensor.name, *tensor.aliases), values)
     return state
