@@ -42,7 +42,7 @@ def train(site, round):
     for _ in range(0 if site.mixer.behind else 8):
         site.optimizer.zero_grad()
         readings_of(site.model).see(batch := site.source())
-        x, y = batch
+        x, *_, y = batch
         nn.functional.mse_loss(site.model(x), y).mul(0.1).backward()
         nn.utils.clip_grad_norm_(site.model.parameters(), 1e6)  # or a wild cell would overflow Adam's squares
         site.optimizer.step()
@@ -511,3 +511,26 @@ def test_one_quiet_target_of_two_excludes_no_site():
 
     (judges := panel.Panel()).add([*(profile(site, 800) for site in range(3)), quiet := profile(3, 0.8)])
     assert not judges.far_column(quiet) and judges.dwarfed_column(quiet)
+
+
+@pytest.mark.parametrize(
+    ("kinds", "is_sound"),
+    [
+        ([[0], [0], [0], [1]], True),
+        ([[0, 2], [0, 2], [0, 2], [1]], True),
+        ([[0], [0], [0], [0], [1], [1]], True),
+        ([[0], [1], [1], [1]], False),
+        ([range(24)] * 4, False),
+    ],
+)
+def test_a_lone_quiet_target_excludes_no_site_whose_integer_input_may_explain_it(kinds, is_sound):
+    def swing(kinds, is_quiet):
+        mean, spread = (-0.08, 0.8) if is_quiet else (80, 800)
+        return lambda: (
+            readings()[0],
+            torch.tensor(kinds)[torch.randint(len(kinds), [64])],
+            readings(mean, spread)[0][:, :1],
+        )
+
+    play(sites := fleet(*(swing(each, 3 * at >= 2 * len(kinds)) for at, each in enumerate(kinds))), range(14))
+    assert sites[-1].mixer.may_contribute == is_sound == ("Check its unit" in str(sites[-1].mixer.scales.notes()))

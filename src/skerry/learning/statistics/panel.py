@@ -46,6 +46,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
     kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it
     far: dict[str, bytes] = {}  # for a part with far values, which its table leaves out: see `with_far`
     alone: bool = False  # it met nobody in the first half of the run
+    codes: bytes = b""  # the means and spreads of its integer inputs, which can only speak for it
 
     @property
     def key(self) -> bytes:
@@ -54,7 +55,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @property
     def size_bytes(self) -> int:
-        return sum(map(len, [*self.parts.values(), *self.far.values()]))
+        return sum(map(len, [*self.parts.values(), *self.far.values(), self.codes]))
 
     def table(self, part: str) -> Floats:
         values = np.frombuffer(self.parts[part], np.float32)
@@ -175,7 +176,8 @@ class Panel:
                 return False
             if (OTHER_WEATHER * spread < usual.narrowest).any() or (np.abs(mean - usual.mean) > usual.widest).any():
                 return False
-        return bool(tables)
+        others = (each for each in self.judges if each.site != profile.site)
+        return bool(tables) and any(_have_like_codes(profile, each) and _dwarfs(each, profile) for each in others)
 
     def _usual_of(self, part: str, size: int) -> _Usual | None:
         if (part, size) not in self._usual and (
@@ -188,6 +190,18 @@ class Panel:
                 mean, ordered[count // 2], widest, ordered[few], np.sort(real, 0)[-1 - few]
             )
         return self._usual.get((part, size))
+
+
+def _have_like_codes(one: Profile, other: Profile) -> bool:
+    if len(one.codes) != len(other.codes) or len(one.codes) % 8:
+        return False
+    values = np.frombuffer(one.codes + other.codes, np.float32).astype(np.float64)
+    means, spreads = values.reshape(2, 2, len(one.codes) // 8).swapaxes(0, 1)
+    return bool((np.abs(means[0] - means[1]) <= spreads.min(0)).all() and (spreads.max(0) <= 2 * spreads.min(0)).all())
+
+
+def _dwarfs(one: Profile, other: Profile) -> bool:
+    return TARGETS in one.parts and one.table(TARGETS)[1, 0] > SMALLER_UNIT * other.table(TARGETS)[1, 0]
 
 
 def _is_alike(mean: Floats, spread: Floats, other_mean: Floats, other_spread: Floats) -> Flags:

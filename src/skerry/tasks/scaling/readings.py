@@ -9,6 +9,9 @@ from torch import Tensor
 
 from skerry.data import agreement, nested
 from skerry.tasks.scaling.meter import MOST_COLUMNS, Meter
+from skerry.tasks.scaling.moments import Moments
+
+MOST_CODES = 16  # columns of them that are measured
 
 
 class Columns(Meter):
@@ -31,6 +34,7 @@ class Readings:
 
     def __init__(self, batches: Iterable[Any] = (), *, has_real_targets: bool = False) -> None:
         self.columns: dict[int, Columns] = {}
+        self.codes = Moments.none(0)  # of the inputs that are no floats, such as a machine's type
         self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
         self.measuring = False
         self.keeps_classes = False  # the model holds on to its parent's, so it must go on reading as that did
@@ -44,6 +48,9 @@ class Readings:
             columns = self.columns.get(place) or Columns(shape, of_features=place != -1)
             columns = self.columns[place] = columns.fitted(shape)
             columns.add(values.reshape(-1, columns.size))
+        if codes := _codes_in(batch):
+            found = Moments.of(torch.cat(codes, 1)[:, :MOST_CODES])
+            self.codes = self.codes.pooled(found) if len(self.codes.mass) == len(found.mass) else found
 
     def see(self, batch: Any) -> bool:
         """Returns whether it has a far value. Targets that the user has vouched for do not count."""
@@ -88,6 +95,16 @@ def tensors_by_place(batch: Any) -> dict[int, Tensor]:
 def floats_by_place(batch: Any) -> dict[int, Tensor]:
     dense = ((place, each) for place, each in tensors_by_place(batch).items() if each.layout == torch.strided)
     return {place: each for place, each in dense if each.is_floating_point() and each.ndim and each.numel()}
+
+
+def _codes_in(batch: Any) -> list[Tensor]:
+    """The narrowest first. A wide tensor may be a text, so only the mean of each row is taken."""
+    *inputs, last = tensors_by_place(batch).values() or [torch.empty(())]
+    dense = (each for each in inputs if each.layout == torch.strided and not (each.is_nested or last.is_nested))
+    whole = (each for each in dense if not (each.is_floating_point() or each.is_complex()) and each.numel())
+    by_row = [each.reshape(len(each), -1) for each in whole if each.ndim and each.shape[:1] == last.shape[:1]]
+    numbers = (each.cpu().double() for each in sorted(by_row, key=Tensor.numel))
+    return [each if each.shape[1] <= MOST_CODES else each.mean(1, keepdim=True) for each in numbers]
 
 
 def with_tensors(batch: Any, others: dict[int, Tensor]) -> Any:
