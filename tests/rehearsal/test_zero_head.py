@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from skerry.learning.simulate.run import run as simulate
+from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.tensors.files import read_state
 from tests.rehearsal.rehearsals import Rehearsal, failed
 
@@ -32,3 +34,16 @@ def test_the_layer_under_a_head_of_zeros_trains_and_one_that_no_optimizer_holds_
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
     average, final = (read_state(run.out / f"sites/site-0/{name}.safetensors") for name in ("average", "final"))
     assert [np.array_equal(average[name], final[name]) for name in ("0.weight", "2.weight")] == [True, False]
+
+
+@pytest.mark.parametrize("turns", ["sketch", "whole"])
+def test_so_it_does_in_the_learning_simulator(tmp_path, turns):
+    heldout = "def heldout():\n    return site_data(type('Site', (), {'index': 99}))\n"
+    (task := tmp_path / "zero_head.py").write_text(TASK + heldout)
+
+    def moved(setup, final, _):
+        return {name: not weight.equal(final[name]) for name, weight in setup.initial.named_parameters()}
+
+    line = f"task={task} sites=8 cell_size=4 steps=1 method=none budget=10 turns={turns}"
+    found = simulate(trial_of(next(grid(line))), moved)
+    assert (found["0.weight"], found["2.weight"]) == (False, True)

@@ -66,7 +66,8 @@ class _Run:
     @cached_property
     def own(self) -> Members:
         """This process's part. Asking for it starts all parts."""
-        own = self._workers.scatter(_start, [(self._averaged, worker) for worker in range(self._workers.workers)])[0]
+        parts = [(self._averaged, worker, self._setup.unmoved) for worker in range(self._workers.workers)]
+        own = self._workers.scatter(_start, parts)[0]
         assert own is not None
         return own
 
@@ -163,7 +164,7 @@ class _Run:
         return handed
 
 
-def _start(shard: Shard, arguments: tuple[Weights, int]) -> Members | None:
+def _start(shard: Shard, arguments: tuple[Weights, int, set[str]]) -> Members | None:
     """Returns it only in the calling process."""
     shard.notes.clear()
     fleet = shard.notes[Members] = Members(shard.setup, *arguments)

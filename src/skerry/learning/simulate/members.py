@@ -2,7 +2,7 @@
 
 import copy
 import random
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -55,7 +55,7 @@ def keep_parent(setup: Setup, model: nn.Module) -> None:
 class Members:
     """One worker's part of every cell, or some whole cells if those are pooled. Its members share one model."""
 
-    def __init__(self, setup: Setup, averaged: Weights, worker: int = 0) -> None:
+    def __init__(self, setup: Setup, averaged: Weights, worker: int = 0, unmoved: Collection[str] = ()) -> None:
         assert setup.align is not None
         torch.set_num_threads(setup.trial.threads)
         self._trial, self._setup = (trial := setup.trial), setup
@@ -67,7 +67,14 @@ class Members:
         keep_parent(setup, model)
         self._average, initial = state_of(model), state_of(setup.initial)
         self.shared = shared = SharedModel(
-            plan, model, self._average, initial, trial.seed, sites=trial.sites, pretrained=bool(trial.init_from)
+            plan,
+            model,
+            self._average,
+            initial,
+            trial.seed,
+            sites=trial.sites,
+            pretrained=bool(trial.init_from),
+            unmoved=unmoved,
         )
         new_aligner = partial(Aligner, plan, model, self._average, initial, seed=0, shared=shared)
         self._deaths, workers = deaths_of(trial, random.Random(trial.seed)), min(trial.workers, trial.sites)

@@ -16,8 +16,10 @@ from skerry.formats.manifest import Record
 from skerry.formats.traces import OwnScores
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.gradient_mean import GradientMean
+from skerry.learning.optimizer import FleetSGD
 from skerry.learning.own_points import own_batches, own_points
 from skerry.learning.recipe import Recipe
+from skerry.learning.resting import Unmoved
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
@@ -69,6 +71,7 @@ class Site:
         if not (self.away and self._goes_down) and not self.mixer.behind:
             for step in range(first, self._step):
                 self._update(step / self._steps)
+                self._unmoved.end_update()
                 self.mixer.after_step(step / self._steps)
                 constrain(self.model)
         done = first + (self._step - first) * (self.index + 1) / self.setup.trained
@@ -81,7 +84,7 @@ class Site:
 
     def record(self) -> Record:
         """What the seal needs of a site that is missing is left out, unless one will be."""
-        record = Record(self.info.index, b"", self.weight, self._step)
+        record = Record(self.info.index, b"", self.weight, self._step, unmoved=self._unmoved.encode())
         if not (self.weight and self.setup.trial.has_absences):
             return record
         means = self._class_means.encoded(self._scales_of, self.rows)
@@ -144,6 +147,11 @@ class Site:
             if task.is_balanced:
                 self.recipe.balance(self.objective)
         optimizer, others = self.recipe.optimizer, [self.recipe]
+        self._unmoved = unmoved = Unmoved(self.model)
+        if isinstance(optimizer, FleetSGD):
+            optimizer.before_step = unmoved.before_step
+        else:
+            optimizer.register_step_pre_hook(lambda *_: unmoved.before_step(optimizer))
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index
         )

@@ -181,6 +181,10 @@ class Setup:
         return self.cells if self.trained == self.trial.sites else deal([""] * self.trained, self.trial.cell_size)
 
     @property
+    def unmoved(self) -> set[str]:
+        return {record.unmoved for record in self.records.values()}
+
+    @property
     def regions(self) -> list[str]:
         return [site.region for site in self.real.plan.sites] if self.real else [""] * self.trial.sites
 

@@ -63,7 +63,9 @@ class _Run:
         self._fleet, self._ledger, self._deaths, self._outage = fleet, ledger, deaths, outage
         self._trial, self._plan, self._cells = fleet.setup.trial, fleet.setup.visits, fleet.setup.cells
         self._random, order = random.Random(self._trial.seed), [site for cell in self._cells for site in cell]
-        fleet.scatter(worker.start, [(base, order[each :: fleet.workers]) for each in range(fleet.workers)])
+        fleet.scatter(
+            worker.start, [(base, order[each :: fleet.workers], fleet.setup.unmoved) for each in range(fleet.workers)]
+        )
         self._readings: dict[int, Reading] = self._gather(Worker.readings)
         self._parts: dict[int, dict[int, int]] = self._gather(Worker.parts)
         sizes = {block: size for part in self._parts.values() for block, size in part.items()}

@@ -38,13 +38,13 @@ class Sent(NamedTuple):
 
 
 class Worker:
-    def __init__(self, setup: Setup, base: Mapping[str, Tensor], sites: Sequence[int]) -> None:
+    def __init__(self, setup: Setup, base: Mapping[str, Tensor], sites: Sequence[int], unmoved: set[str]) -> None:
         self._trial, self._plan, self._settings = (trial := setup.trial), setup.visits, setup.visits.settings
         self._device = torch.device(trial.whole.device or ("cuda" if torch.cuda.is_available() else "cpu"))
         self._model = model = copy.deepcopy(setup.initial).to(self._device)
         load_tensors(model, base)
         keep_parent(setup, model)
-        resting = RestingInPasses(model, state_of(model), state_of(setup.initial))
+        resting = RestingInPasses(model, state_of(model), state_of(setup.initial), unmoved)
         self._replica = Replica(model, self._settings.side, resting=resting)
         self._blocks, self._members = self._replica.blocks, dict[int, Member]()
         batch_rows, least_rows = BATCH_ROWS[self._device.type], setup.training.least_rows
@@ -128,7 +128,7 @@ def _result(steps: Generator[Any, None, T]) -> T:
         return result
 
 
-def start(shard: Shard, arguments: tuple[Mapping[str, Tensor], Sequence[int]]) -> None:
+def start(shard: Shard, arguments: tuple[Mapping[str, Tensor], Sequence[int], set[str]]) -> None:
     shard.notes[Worker] = Worker(shard.setup, *arguments)
 
 
