@@ -1,6 +1,7 @@
 """Each file of `examples/`, as it stands, in a fleet of four."""
 
 import json
+import math
 import runpy
 import shlex
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 import torch
 from safetensors.torch import load_file
 
+from skerry.fleet.bundle import Bundle
 from skerry.tensors.files import read_manifest
 from skerry.verify.record import RunRecord
 from tests.rehearsal.rehearsals import failed, skerry, write_faults
@@ -52,11 +54,15 @@ def test_lightning_trains_and_anneals_by_epochs_and_resumes_after_a_kill(tmp_pat
     sites = rehearsed(PUMPS, tmp_path, PUMPS / "with_lightning.py", [kill])
     pumps_outputs(sites[0])
     assert sites[1].named("resumed")
+    plan = Bundle.open(sites[0].folder).plan
+    cosine = [pytest.approx(1.5e-3 * (1 + math.cos(math.pi * epoch / 5))) for epoch in range(5)]
     for site in sites:
         assert_holds_final(torch.load(site.folder / "net.pt"), site)
         rates = scalars(max(site.folder.glob("lightning_logs/*")), "rate")
-        assert rates == sorted(rates, reverse=True) and rates[-1] < 3e-4  # that of the last epoch
-        assert len({*rates}) > 1 or site is sites[1]  # which may be back only for that epoch
+        assert rates == sorted(rates, reverse=True) and rates[-1] == cosine[-1]
+        assert len({*rates}) > 1 or site is sites[1]  # which may be back only for the last epoch
+        for each in events(max(site.folder.glob("lightning_logs/*")), "rate"):  # but must not jump to it
+            assert cosine.index(each.value) / 5 < (each.wall_time - plan.start_unix_s) / plan.cutoff_s + 2 / STEPS
 
 
 def test_accelerate_trains_in_bfloat16_and_logs_to_tensorboard_and_onnx_computes_the_final_model(tmp_path):
@@ -102,6 +108,10 @@ def test_lora_trains_only_the_adapters_which_merge_into_the_base(tmp_path, monke
 
 
 def scalars(folder, name):
+    return [each.value for each in events(folder, name)]
+
+
+def events(folder, name):
     from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
-    return [each.value for each in EventAccumulator(str(folder)).Reload().Scalars(name)]
+    return EventAccumulator(str(folder)).Reload().Scalars(name)

@@ -1,5 +1,6 @@
 """The real trainers at a lone site, whose run is longer or shorter than they were told."""
 
+import math
 from itertools import pairwise
 
 import pytest
@@ -96,6 +97,28 @@ def test_a_schedule_without_an_end_keeps_its_pace_under_a_generous_limit_and_ove
     site.stop_at = float("inf")
     rates = fit(site, lambda o, _: lr.StepLR(o, 1, 0.1), max_epochs=1000).rates
     assert rates == pytest.approx([0.1 ** (step // 4) for step in range(16, STEPS)], abs=0, rel=1e-6)
+
+
+@pytest.mark.parametrize("stop_at", [3, 8, 21, 32, 39])
+def test_a_cosine_by_epochs_goes_on_after_a_restart_as_if_there_had_been_none(site, stop_at):
+    site.stop_at = stop_at
+    with pytest.raises(SystemExit):
+        fit(site, lambda o, t: lr.CosineAnnealingLR(o, t.max_epochs), max_epochs=5)
+    site.stop_at = float("inf")
+    rates = fit(site, lambda o, t: lr.CosineAnnealingLR(o, t.max_epochs), max_epochs=5).rates
+    assert rates == pytest.approx([(1 + math.cos(math.pi * (step // 8) / 5)) / 2 for step in range(stop_at, STEPS)])
+
+
+def test_a_callback_finds_the_loaders_sampler_and_rows(site):
+    from lightning.pytorch.callbacks import LambdaCallback
+
+    def look(trainer, _):
+        loader = trainer.train_dataloader
+        seen.add((loader.sampler, len(loader.dataset), loader.batch_size))
+
+    seen, sampler = set(), DistributedSampler(range(16), 1, 0)
+    fit(site, sampler=sampler, max_epochs=2, callbacks=[LambdaCallback(on_train_epoch_start=look)])
+    assert seen == {(sampler, 16, 4)}
 
 
 def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):

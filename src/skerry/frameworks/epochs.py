@@ -12,6 +12,7 @@ from skerry.formats.manifest import Manifest
 from skerry.trainer.run import Run
 
 ENDLESS = 2**31 - 1  # steps or epochs
+SHOWN = {"dataset", "sampler", "batch_sampler", "batch_size", "collate_fn", "drop_last"}  # as the loader's own
 
 
 def rows_of(loader: Any) -> int:
@@ -37,12 +38,26 @@ class Epochs(ExitStack):
         super().__init__()
         self._loader, self._join, self._go_on, self._stop = loader, join, go_on, stop
         self._run: Run | None = None
+        self._epoch: int | None = None
         self._batches: Iterator[Any] = iter(())
 
     def __len__(self) -> int:
         return len(self._loader)
 
+    def __getattr__(self, name: str) -> Any:
+        """For a module or a callback that looks at the trainer's loader."""
+        return getattr(self._loader, name) if name in SHOWN else object.__getattribute__(self, name)
+
+    def tell_samplers(self, epoch: int) -> None:
+        """Lightning tells them too, but its epochs are not those of the loader."""
+        self._epoch = epoch
+        for sampler in self._loader.sampler, getattr(self._loader.batch_sampler, "sampler", None):
+            if callable(set_epoch := getattr(sampler, "set_epoch", None)):
+                set_epoch(epoch)
+
     def __iter__(self) -> Iterator[Any]:
+        if self._epoch is not None:
+            self.tell_samplers(self._epoch)
         if self._run is None:
             self._run = self.enter_context(self._join())
             self._batches = self._run.batches(self._loader)

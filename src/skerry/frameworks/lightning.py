@@ -5,7 +5,6 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -60,19 +59,12 @@ def fit(
         extra |= {"scaler": scaler} if (scaler := getattr(trainer.precision_plugin, "scaler", None)) else {}
         extra |= options.pop("extra", None) or {}
         with join(bundle, module if model is None else model, first, extra=extra, **options) as run:
-            run.driven_schedules, run.on_epoch = lengths, partial(_set_epoch, loader)
+            run.driven_schedules, run.on_epoch = lengths, epochs.tell_samplers
             yield run
 
     with closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
         trainer.fit(module, epochs, validation)
         return epochs.finish()
-
-
-def _set_epoch(loader: DataLoader[Any], number: int) -> None:
-    """In Lightning's place, since its epochs are not those of the loader."""
-    for sampler in loader.sampler, getattr(loader.batch_sampler, "sampler", None):
-        if callable(set_epoch := getattr(sampler, "set_epoch", None)):
-            set_epoch(number)
 
 
 class _Limits:
