@@ -1,6 +1,7 @@
 """A stream's batches are shuffled, each comes once in a pass, and a restart finds its place."""
 
 import itertools
+import weakref
 
 import pytest
 import torch
@@ -18,10 +19,10 @@ def taken(start, source=numbered):
     return list(map(int, itertools.islice(stream_order.mixed(source, 50, [0], 0, start), 100 - start)))
 
 
-@pytest.mark.parametrize("room", [25, 1000])
+@pytest.mark.parametrize("room", [5, 25, 1000])
 def test_each_batch_comes_once_and_a_restart_goes_on_alike(monkeypatch, room):
     monkeypatch.setattr(stream_order, "MOST_BYTES", room * (8 + stream_order.UPKEEP_BYTES))
-    whole, held = taken(0), min(room, 50)
+    whole, held = taken(0), 50 if room * stream_order.MOST_READS >= 50 else room
     assert sorted(whole) == list(range(100)) and sorted(whole[:held]) == list(range(held)) != whole[:held]
     assert all(taken(start) == whole[start:] for start in (1, 49, 50, 77))
 
@@ -42,10 +43,32 @@ def test_a_stream_that_fails_gives_what_came_before():
         next(batches)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what is held at once is shuffled")
-def test_a_stream_that_does_not_fit_is_shuffled_as_a_whole(monkeypatch):
-    monkeypatch.setattr(stream_order, "MOST_BYTES", 10 * (8 + stream_order.UPKEEP_BYTES))
+TOO_MANY_READS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what is held at once is shuffled")
+
+
+@pytest.mark.parametrize("room", [10, pytest.param(5, marks=TOO_MANY_READS)])
+def test_a_stream_that_does_not_fit_is_shuffled_as_a_whole(monkeypatch, room):
+    monkeypatch.setattr(stream_order, "MOST_BYTES", room * (8 + stream_order.UPKEEP_BYTES))
     assert max(taken(0)[:10]) > 25
+
+
+def test_no_more_is_held_than_fits_although_the_first_batch_is_small(monkeypatch):
+    def growing(start):
+        for number in itertools.count(start):
+            alive.add(batch := torch.full([1 + 1000 * (number % 50 > 0)], number))
+            sizes.append(sum(each.nbytes for each in alive))
+            yield batch
+
+    monkeypatch.setattr(stream_order, "MOST_BYTES", 120_000)
+    alive, sizes = weakref.WeakSet(), []
+    order = [int(each[0]) for each in itertools.islice(stream_order.mixed(growing, 50, [0], 0, 0), 100)]
+    assert order == taken(0) and max(sizes) < 120_000
+
+
+def test_a_stream_that_is_too_slow_for_that_is_shuffled_in_parts(monkeypatch):
+    monkeypatch.setattr(stream_order, "MOST_BYTES", 10 * (8 + stream_order.UPKEEP_BYTES))
+    monkeypatch.setattr(stream_order, "monotonic", itertools.count(0, 0.25).__next__)
+    assert sorted(whole := taken(0)) == list(range(100)) and sorted(whole[:10]) == list(range(10)) != whole[:10]
 
 
 def test_a_gap_in_its_first_row_does_not_hide_that_a_stream_begins_alike():
