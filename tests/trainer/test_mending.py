@@ -1,6 +1,7 @@
 """A program is stopped, its optimizer or scheduler is mended, and it goes on from its checkpoint."""
 
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from torch.optim import lr_scheduler as lr
 import skerry
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.mending import Built
 from skerry.trainer.tree import unflatten
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
@@ -91,7 +93,6 @@ def test_a_tasks_mended_optimizer_holds(tmp_path, monkeypatch, first):
     assert unflatten(site.last().rest)["optimizer"]["param_groups"][0]["weight_decay"] == 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group that was added has no first rate to replay from")
 def test_a_mended_shape_holds_beside_a_group_that_was_added(tmp_path, monkeypatch):
     def build(weights):
         first, *later[:] = weights
@@ -105,3 +106,32 @@ def test_a_mended_shape_holds_beside_a_group_that_was_added(tmp_path, monkeypatc
     site, later = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100), []
     settings_at(5, site, build, partial(schedule, steps=1000), True)
     assert settings_at(10, site, build, partial(schedule, steps=4), True)["lr"] == pytest.approx(1e-3)
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+@pytest.mark.parametrize("shape", ["a cosine", "a warm-up"])
+def test_a_mended_shape_keeps_the_cuts_of_a_plateau(tmp_path, monkeypatch, shape, is_inside):
+    def schedule(optimizer, steps):
+        plateau, shaped = lr.ReduceLROnPlateau(optimizer, patience=4), SHAPES[shape](optimizer, steps)
+        return SimpleNamespace(step=lambda: (shaped.step(), plateau.step(1.0)))
+
+    site, rates = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100), []
+    for first, rate in (40, 1e-3), (4, 1e-3), (4, 1e-4):
+        site.wipe()
+        settings_at(8, site, partial(AdamW, lr=rate), partial(schedule, steps=first), is_inside)
+        rates.append(settings_at(10, site, AdamW, partial(schedule, steps=40), is_inside)["lr"])
+    assert rates == pytest.approx([rates[0]] * 3) and rates[0] < 1e-4
+
+
+def test_a_shape_may_be_mended_in_a_checkpoint_that_records_only_the_schedulers_states(tmp_path, monkeypatch):
+    """As 0.9.0 wrote them."""
+
+    def as_before(built, items):
+        note(built, items)
+        built.record[""] = {key: built.record[""][key] for key in ("kind", "groups")}
+
+    site, note = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100), Built.note_schedulers
+    with monkeypatch.context() as patch:
+        patch.setattr(Built, "note_schedulers", as_before)
+        settings_at(5, site, AdamW, partial(SHAPES["a warm-up"], steps=1000))
+    assert settings_at(10, site, AdamW, partial(SHAPES["a warm-up"], steps=4))["lr"] == pytest.approx(1e-3)

@@ -29,6 +29,7 @@ class Built:
             for name, each in optimizers.items()
         }
         self._earlier: dict[str, Any] = {}
+        self._left: dict[str, list[float]] = {}  # each optimizer's rates in the checkpoint
         self._schedulers: dict[str, dict[str, LRScheduler]] = {}  # by optimizer and name; none that follows a metric
 
     def show_first_rates(self) -> None:
@@ -50,6 +51,7 @@ class Built:
             groups = optimizer.param_groups[: len(self.record[name]["groups"])]
             self.record[name]["shapes"] = {key: _shape(states[key]) for key in own}
             self.record[name]["peaks"] = repr([list(map(group.get, _SHAPE_IN_GROUPS)) for group in groups if own])
+            self.record[name]["rates"] = [float(group["lr"]) for group in groups if own]  # at a schedule's start
 
     def replay_mended(
         self, saved: Mapping[str, Any], position: Callable[[LRScheduler], int | None]
@@ -61,28 +63,49 @@ class Built:
         replayed, reached = set[str](), {}
         for name, optimizer in self._optimizers.items():
             then, now, own = self._earlier.get(name, {}), self.record[name], self._schedulers[name]
-            is_mended = any(then.get(key, now[key]) != now[key] for key in ("shapes", "peaks"))
-            is_mended &= len(optimizer.param_groups) == len(now["groups"])  # or some have no first rate
             parts = (each for outer in own.values() for each in (outer, *children(outer)))
-            if not (is_mended and all(type(each).__module__.startswith("torch.optim.") for each in parts)):
+            if not (then and all(type(each).__module__.startswith("torch.optim.") for each in parts)):
                 continue
-            due = {
-                each: (position(each) or _place(saved[key])) - _place(each.state_dict())
-                for key, each in own.items()
-                if key in saved and _place(saved[key])
-            }
-            with warnings.catch_warnings(action="ignore"):  # that the optimizer has not stepped
-                for step in range(max(due.values(), default=0)):
-                    for each in (each for each, steps in due.items() if step < steps):
-                        each.step()
+            shapes = {key: _shape(self._earlier[key]) for key in own.keys() & self._earlier.keys()}  # of 0.9.0
+            if (then.get("shapes", shapes), then.get("peaks", now["peaks"])) == (now["shapes"], now["peaks"]):
+                continue
+            places = {each: _place(saved[key]) for key, each in own.items() if key in saved and _place(saved[key])}
+            cuts = self._cuts(name, places)
+            _replay(optimizer, {each: position(each) or place for each, place in places.items()})
             replayed, reached[optimizer] = replayed | own.keys(), settings_of(optimizer)
+            for settings, rate, cut in zip(reached[optimizer], _rates(optimizer, now), cuts, strict=False):
+                settings["lr"] = 0 * settings["lr"] + rate * cut
+            for key in own.keys() & saved.keys():
+                _add_base_rates(own[key], saved[key])
         return replayed, reached
+
+    def _cuts(self, name: str, places: Mapping[LRScheduler, int]) -> list[float]:
+        """Each group's saved rate, against what the old schedule alone makes of it. A plateau may have cut it."""
+        optimizer, then, own = self._optimizers[name], self._earlier[name], self._schedulers[name]
+        sets_rates = any("max_lr" in group for group in optimizer.param_groups)  # anew at each step, so no cut lasts
+        are_alike = all(_kind(self._earlier.get(key, {})) == _kind(self.record[key]) for key in own)
+        if sets_rates or not (own and are_alike and own.keys() == then.get("shapes", own).keys()):
+            return []
+        settings = copy.deepcopy(settings_of(optimizer))
+        for key, each in own.items():
+            each.load_state_dict(copy.deepcopy(self._earlier[key]))
+        first = then.get("rates") or min(each.get_last_lr() for each in own.values())
+        for group, rate in zip(optimizer.param_groups, first, strict=False):
+            group["lr"] = copy.deepcopy(rate)
+        _replay(optimizer, places)
+        alone = _rates(optimizer, then)
+        for key, each in own.items():
+            each.load_state_dict(copy.deepcopy(self.record[key]))
+        for group, values in zip(optimizer.param_groups, settings, strict=True):
+            group.update(values)
+        return [left / rate if left and rate else 1.0 for left, rate in zip(self._left[name], alone, strict=False)]
 
     def mend_optimizers(self, saved: dict[str, Any]) -> None:
         """In what a checkpoint holds beside the weights."""
         self._earlier = saved.get("built", {})
         for name in self._optimizers.keys() & self._earlier.keys():
             holder, key = (saved["loop"]["extra"], name) if name else (saved, "optimizer")
+            self._left[name] = [float(group.get("lr") or 0) for group in holder[key].get("param_groups", ())]
             holder[key] = _mended(self._optimizers[name], holder[key], self._earlier[name], self.record[name])
 
     def mended_extra(self, name: str, saved: Any) -> Any:
@@ -91,6 +114,32 @@ class Built:
         mended = _merged(saved, self._earlier[name], self.record[name])
         scheduler = next((own[name] for own in self._schedulers.values() if name in own), None)
         return mended if scheduler is None else _in_shape(scheduler, saved, mended)
+
+
+def _replay(optimizer: Optimizer, places: Mapping[LRScheduler, int]) -> None:
+    """Without the groups that were added after the schedulers were built."""
+    due = {each: place - _place(each.state_dict()) for each, place in places.items()}
+    groups = list(optimizer.param_groups)
+    del optimizer.param_groups[min((len(each.get_last_lr()) for each in due), default=len(groups)) :]
+    with warnings.catch_warnings(action="ignore"):  # that the optimizer has not stepped
+        for step in range(max(due.values(), default=0)):
+            for each in (each for each, steps in due.items() if step < steps):
+                each.step()
+    optimizer.param_groups[:] = groups
+
+
+def _rates(optimizer: Optimizer, built: Mapping[str, Any]) -> list[float]:
+    """A group that was added has no first rate to replay from, so the first group's stands for it."""
+    groups = optimizer.param_groups
+    return [float(groups[at if at < len(built["groups"]) else 0]["lr"]) for at in range(len(groups))]
+
+
+def _add_base_rates(scheduler: LRScheduler, saved: dict[str, Any]) -> None:
+    """Those that the loop gave it for such groups."""
+    if hasattr(scheduler, "base_lrs"):
+        scheduler.base_lrs += saved.get("base_lrs", [])[len(scheduler.base_lrs) :]
+    for child, state in zip(children(scheduler), saved.get("_schedulers", ()), strict=False):
+        _add_base_rates(child, state)
 
 
 def _in_shape(scheduler: LRScheduler, saved: dict[str, Any], mended: dict[str, Any]) -> dict[str, Any]:
@@ -106,6 +155,10 @@ def _in_shape(scheduler: LRScheduler, saved: dict[str, Any], mended: dict[str, A
 def _shape(state: dict[str, Any]) -> str:
     own = {key: value for key, value in state.items() if key not in _NO_SHAPE}
     return repr(own | {"_schedulers": list(map(_shape, state.get("_schedulers", ())))})
+
+
+def _kind(state: dict[str, Any]) -> list[Any]:
+    return [set(state), *map(_kind, state.get("_schedulers", ()))]
 
 
 def _place(state: dict[str, Any]) -> int:
