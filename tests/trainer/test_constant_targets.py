@@ -5,6 +5,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+import skerry
 from skerry.data.batches import Rows
 from skerry.formats.lineage import Inheritance
 from skerry.formats.manifest import Record, average_manifest
@@ -82,7 +83,33 @@ def test_a_share_that_once_varied_is_no_absent_flag_after_months_at_one_value(si
     assert kept.is_off != is_kept
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are counted as the classes 0 and 1")
-def test_a_loops_integer_flags_are_recorded_as_flags(site):
-    flags = torch.stack([0 * FLAGS, FLAGS, FLAGS], 1)
-    assert mix_of(site.bundle.plan, flags.long()) == mix_of(site.bundle.plan, flags)
+def recorded(site):
+    return average_manifest(site.bundle.plan, [Record(0, b"", 400, 1, classes=site.last().label.classes)], "").class_mix
+
+
+def looped(site, labels, stops=(40, 50)):
+    site.wipe()
+    for site.stop_at in stops:
+        model = site_task(site.bundle).build_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=400) as run:
+            for features, targets in run.batches([(torch.randn(len(labels), 3), labels)] * 4):
+                optimizer.zero_grad()
+                torch.nn.functional.mse_loss(model(features), targets.float()).backward()
+                optimizer.step()
+    return recorded(site)
+
+
+def test_a_loops_integer_flags_are_recorded_as_flags(tmp_path, monkeypatch):
+    (task := tmp_path / "flags.py").write_text(IDLE.replace(", 1)", ", 3)"))
+    site, flags = LoneSite(tmp_path, monkeypatch, task, steps=1000), torch.stack([0 * FLAGS, FLAGS, FLAGS], 1)
+    assert looped(site, flags.long()) == mix_of(site.bundle.plan, flags)
+
+
+def test_targets_that_are_whole_numbers_are_recorded_as_quantities(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    (task := tmp_path / "counts.py").write_text(IDLE.replace("torch.zeros(400, 1)", "torch.arange(400.0)[:, None] % 4"))
+    site = LoneSite(tmp_path, monkeypatch, task, steps=1000)
+    site.stop_at = 4
+    assert jobs.run_job("train", site.bundle) is None and recorded(site).are_quantities
+    assert looped(site, torch.arange(32.0)[:, None] % 4).are_quantities

@@ -118,7 +118,6 @@ def test_so_is_one_that_is_rescaled_after_its_steps(site, axis):
         train_beside(site, step)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a probe that begins anew")
 def test_so_is_a_lone_number(site):
     def step(*_):
         number.grad = torch.ones(())
@@ -143,3 +142,13 @@ def test_a_run_that_an_earlier_release_began_goes_on_and_says_so(site, monkeypat
         train(site, 1)
     train(site, 10)
     assert "in no checkpoint" in site.statuses[-1].problem
+
+
+@pytest.mark.parametrize("reset", [nn.init.ones_, nn.init.normal_])
+def test_a_lone_number_that_begins_anew_each_time_is_not_refused(site, reset):
+    def step(*_):
+        reset(number).grad = torch.ones(())
+        optimizer.step()
+
+    optimizer = torch.optim.SGD([number := nn.Parameter(torch.ones(()))])
+    train_beside(site, step)

@@ -19,12 +19,12 @@ class ClassCounter:
 
     @property
     def shares(self) -> bytes:
-        if self._has_fractions:
+        if self._has_fractions or self._are_quantities:
             return QUANTITIES * self._are_quantities
         return encode_shares(self._counts / max(1, self._labels))
 
-    def see(self, batch: Any, *, has_flags: bool = False) -> None:
-        """Integers are classes, unless the task `has_flags`."""
+    def see(self, batch: Any, *, has_flags: bool = False, has_numbers: bool = False) -> None:
+        """Whole numbers are classes, unless the model has an output for each: then it `has_flags` or `has_numbers`."""
         last = None if self._are_quantities else labels_in(batch)
         if last is None or last.is_nested or last.is_complex() or not last.numel():
             return
@@ -43,6 +43,10 @@ class ClassCounter:
         counts[: len(self._counts)] += self._counts
         self._counts = counts
         self._labels += count
+        self._are_quantities = has_numbers and int(np.count_nonzero(counts[2:])) > 1  # one may mark a missing flag
+
+    def forget(self) -> None:
+        self._counts, self._labels = np.zeros(PLACES), 0
 
     def state_dict(self) -> dict[str, Any]:
         return {"counts": self._counts.copy(), "labels": self._labels}

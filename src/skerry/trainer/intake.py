@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import islice
 from typing import Any, cast
 
@@ -18,6 +18,7 @@ from skerry.formats.plan import Kind
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.storage.records import Record
 from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
+from skerry.tasks.counting import share_that_counts
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.targets import FarTargets, Targets
@@ -37,6 +38,7 @@ class Intake:
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
         self._is_loop = True
+        trainee.size.used_share = partial(share_that_counts, model=trainee.model, own_loss=loss) if loss else None
         trainee.shocks.has_met_far = lambda: self._is_loop and readings_of(trainee.model).is_far
 
     @cached_property
@@ -73,7 +75,7 @@ class Intake:
                     self._check_compared_targets()
                     self._check_loop(sample)
             rows = batch if self._is_loop or isinstance(batch, Exception) else batch[1]
-            self._trainee.classes.see(rows, has_flags=self._objective.kind == "flags")
+            self._count_classes(rows)
             self._trainee.class_means.see(rows)
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield batch
@@ -88,6 +90,12 @@ class Intake:
         readings_of(self._trainee.model).measuring = True
         deque(islice(batches, UNJUDGED_BATCHES), maxlen=0)
         readings_of(self._trainee.model).measuring = False
+
+    def _count_classes(self, rows: Any) -> None:
+        """A loop has no objective, but its vote says the same, also after a restart."""
+        vote = self._trainee.mixer.scales.own.flags
+        has_flags = self._objective.kind == "flags" or (self._is_loop and vote > 0)
+        self._trainee.classes.see(rows, has_flags=has_flags, has_numbers=vote < 0 and not has_flags)
 
     def _admitted(self, given: Any) -> Any:
         """A task's batch follows its rows' indexes, and its Dataset has left out the rows outside the range."""
@@ -131,7 +139,8 @@ class Intake:
     def _check_loop(self, sample: list[Any]) -> None:
         """A loop may standardise its batches itself, and then its model meets no raw readings."""
         labels = labels_of(sample[0])
-        if not (is_scaled(self._trainee.model) or (labels is not None and labels.is_floating_point())):
+        may_line_up = labels is not None and (labels.is_floating_point() or labels.ndim > 1)
+        if not (is_scaled(self._trainee.model) or may_line_up):
             return
         with random_state_kept():
             plan, task = self._bundle.plan, site_task(self._bundle)
@@ -148,3 +157,7 @@ class Intake:
             StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)  # starting again would not help
             raise
         self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
+        if objective.flags_vote > 0:  # integers have passed for classes so far
+            self._trainee.classes.forget()
+            for batch in sample[:-1]:
+                self._count_classes(batch)

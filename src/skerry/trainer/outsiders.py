@@ -59,12 +59,16 @@ class Outsiders:
         starts: Any = WeakTensorKeyDictionary()  # of the current step
         made: Any = WeakTensorKeyDictionary()  # the batch of the last step, and its values: NaN where it moved none
         rescalings: Any = WeakTensorKeyDictionary()  # in a row
+        factors: Any = WeakTensorKeyDictionary()  # a lone number's last, since it has no other value to agree with
 
         def before(optimizer: Optimizer, *_: object) -> None:
             for weight in self._unknown_in(optimizer):
                 batch, values = made.get(weight, (trainee.feed.drawn, None))
                 if is_later := batch != trainee.feed.drawn:
                     is_rescaled = _is_rescaled(weight, values) and not _is_rescaled(weight, starts[weight])
+                    if weight.numel() == 1 and not weight.equal(starts[weight]):
+                        last, factors[weight] = factors.get(weight), weight.detach() / values
+                        is_rescaled = last is not None and last.allclose(factors[weight], _tolerance(weight), 0)
                     rescalings[weight] = (rescalings.get(weight, 0) + 1) * is_rescaled
                 if not (is_later and (_still_has(weight, values) or rescalings[weight] >= RESCALINGS)):
                     starts[weight] = weight.detach().clone()
@@ -105,6 +109,9 @@ def _is_rescaled(weight: Tensor, earlier: Tensor) -> bool:
         return False
     factors = (weight.detach() / earlier.to(weight)).reshape(len(weight), -1)
     factors = factors.where(factors.isfinite() & (factors != 0), torch.nan)
-    tolerance = 4 * torch.finfo(weight.dtype).eps
     gaps = ((lines[1:] / lines[:-1] - 1).abs() for lines in (factors, factors.T))
-    return any(2 * (each <= tolerance).sum() > each.isfinite().sum() for each in gaps)
+    return any(2 * (each <= _tolerance(weight)).sum() > each.isfinite().sum() for each in gaps)
+
+
+def _tolerance(weight: Tensor) -> float:
+    return 4 * torch.finfo(weight.dtype).eps
