@@ -605,3 +605,13 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A listener told addresses to a key under another's name](bug-addresses-told-before-the-name.md)
 - [`status` blamed peers for a site's own pause](bug-unnamed-pause.md)
 - [Why each limit has no fix](why-these-are-limits.md)
+- [A quantised model's ranges clipped what the passes had learned](bug-quantisers-clip-the-passes.md)
+- [Pruned weights did not ship as exact zeros](bug-pruned-weights-not-zero.md)
+- [A sound site was excluded for a quiet target](bug-quiet-target-excluded.md)
+- [A stream was shuffled only in parts, whose size its first batch set](bug-stream-shuffled-in-parts.md)
+- [A mended schedule forgot a plateau's cuts, or was ignored](bug-mended-schedule-forgets-cuts.md)
+- [A loop's own mask was believed](bug-loops-own-mask-believed.md)
+- [Whole-number targets and a loop's integer flags were recorded as classes](bug-whole-numbers-taken-for-classes.md)
+- [A rescaled number outside the model went back at a restart](bug-lone-number-goes-back.md)
+- [`forecast` held the layers under a head of zeros](bug-forecast-held-layers.md)
+- [A callback found no sampler on the trainer's loader](bug-trainers-loader-had-no-sampler.md)

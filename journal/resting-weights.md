@@ -31,6 +31,6 @@ Each site now records what its optimizers did. A tensor is trained if one steppe
 Those that still have their first values go with the contribution into the manifest, as `unmoved`, so all sites free the same ones. In most runs there are none, which costs a byte a record.
 
 Asking each site's own optimizer in the passes was not built: sites would hold different weights. Nor was counting steps, since a warm-up or added batches make any number of them one update.
-The learning simulator does not record it, so `forecast` still holds such layers.
+The learning simulator [followed later](bug-forecast-held-layers.md).
 
 **Tests.** `test_the_passes_train_the_layers_under_a_head_that_began_at_zero`, and `tests/rehearsal/test_zero_head.py` on real nodes.
