@@ -20,4 +20,4 @@ A correction moves no integer, so the file keeps the average's zero points, with
 
 **Cost.** Up to 8 bytes a pass for each quantised activation. The plan records `has_quantizers`, so that a run of 0.10.0 keeps its blocks, and the bug.
 
-**What stays.** In very few whole passes the ranges lag: the test's model ends at a loss of 0.47 to 0.53 on 8 models, for 0.04 in floats, and at 0.02 on 10, for 0.007. Histogram observers and other libraries' quantisers are not moved.
+**What stays.** In very few whole passes the ranges lag: the test's model ends at a loss of 0.47 to 0.53 on 8 models, for 0.04 in floats, and at 0.02 on 10, for 0.007. A zero point at the end of its levels cannot cover the other sign, until the observer or `convert` computes it anew. torch's default, fused quantiser always does. Histogram observers and other libraries' quantisers are not moved.

@@ -1,9 +1,15 @@
 """The ranges of a quantised model follow the passes, so it scores as well once its observers are off."""
 
+import copy
+
 import pytest
+import torch
 
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.whole.replica import Replica
+from skerry.tasks.model import load_state, state_of
+from skerry.tasks.observers import start_observers
 
 TASK = """
 import torch
@@ -47,3 +53,29 @@ def test_a_quantised_model_learns_beyond_the_ranges_of_the_average(tmp_path, tur
         )
     )
     assert found["plain_score"] < -2 and found["score"] > -0.1
+
+
+ONE_SIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction moves no zero point")
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(("version", "batches"), [(0, 100), (1, 0), pytest.param(0, 0, marks=ONE_SIDED)])
+def test_a_site_that_saw_no_row_writes_ranges_that_suit_the_weights(version, batches):
+    exec(TASK, task := {"VERSION": version})
+    average, (features, _) = start_observers(task["build_model"]()), task["rows"](0)
+    for _ in range(batches):
+        average(features[:64])
+    member, writer = (Replica(copy.deepcopy(average), 512) for _ in range(2))
+    weights = [3 * block.base for block in member.blocks]
+    for _ in range(40):
+        member.load(zip(member.blocks, weights, strict=True))
+        with member.norms.watched():
+            member.model(features).sum().backward()
+        member.add_gradient(sums := {}, 1)
+        for block, values, errors in zip(member.blocks, weights, member.as_blocks(sums, 1), strict=True):
+            values -= errors * (block.kind == "statistics")
+    writer.load(zip(writer.blocks, weights, strict=True))
+    load_state(average, state_of(average) | writer.moved())
+    quantised = average.apply(task["quantization"].disable_observer)(features)
+    exact = average.apply(task["quantization"].disable_fake_quant)(features)
+    assert torch.dist(quantised, exact) < 0.1 * exact.norm()
