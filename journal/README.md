@@ -615,3 +615,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A rescaled number outside the model went back at a restart](bug-lone-number-goes-back.md)
 - [`forecast` held the layers under a head of zeros](bug-forecast-held-layers.md)
 - [A callback found no sampler on the trainer's loader](bug-trainers-loader-had-no-sampler.md)
+- [Most clocks ahead ended a run before it began](bug-clocks-end-an-untrained-run.md)

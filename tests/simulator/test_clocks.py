@@ -121,3 +121,19 @@ def test_a_clock_that_keeps_stepping_costs_few_bytes():
         sent = [each[Purpose.UPKEEP] for each in fleet.network.sent_bytes]
         assert sent[0] < 1.5 * sent[1] + 40_000 and is_on_time(fleet, 0)
         assert contributors(fleet) == set(range(5))
+
+
+@pytest.mark.parametrize("wrong", [3, 4])
+def test_most_clocks_cannot_end_a_run_in_which_nobody_has_trained(wrong):
+    with story(4) as (fleet, trouble):
+        fleet.run_for(30)
+        for machine in fleet.machines:
+            machine.incarnation.ask(lambda site: setattr(site.order, "readiness", lambda: "untrained"))
+        mends = [trouble.shift_clock(site, DAY_S) for site in range(wrong)]
+        fleet.run_for(300)
+        assert not fleet.events("decided")
+        for mend in mends:
+            mend()
+        fleet.run_for(300)
+        assert all(is_on_time(fleet, site) for site in range(4))
+        assert contributors(fleet) == set(range(4))

@@ -24,6 +24,7 @@ class RunClock:
         self._tolerance_s = plan.link.patience_s / 2
         self._offset_s: float | None = None  # from monotonic to Unix time
         self._own_offset_s = 0.0  # the same for this machine's wall clock, when it was last looked at
+        self.is_untrained: Callable[[], bool] = lambda: False
         self.is_doubted = False
         self.moved, self.doubted = Signal(), Signal()
 
@@ -99,7 +100,13 @@ class RunClock:
         read_s = sorted([self.wall_clock() - now(), *offsets_s], reverse=True)
         median_s, surely_wrong = median_low(read_s), sum(now() + each < self._earliest_unix_s for each in read_s)
         may_be_ahead = 0 if self._has_merge_begun else max(0, self._most_wrong - surely_wrong)
-        return min(median_s, *read_s[: may_be_ahead + 1]), median_s
+        earliest_s = min(median_s, *read_s[: may_be_ahead + 1])
+        is_past_cutoff = now() + earliest_s >= self._start_unix_s + self.cutoff_s
+        if is_past_cutoff and self.is_untrained() and not self._has_merge_begun:  # that would leave no model
+            so_far_s = earliest_s if self._offset_s is None else self._offset_s
+            plausible_s = (each for each in (*read_s, so_far_s) if now() + each >= self._earliest_unix_s)
+            earliest_s = min(plausible_s, default=earliest_s)
+        return earliest_s, median_s
 
     def _unix_s(self) -> float:
         return self.wall_clock() if self._offset_s is None else now() + self._offset_s

@@ -56,6 +56,7 @@ class Site:
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
         self.order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
+        self.clock.is_untrained = lambda: self.order.readiness() == "untrained"
         self._merge = Merge(
             self._context,
             self._voter,
