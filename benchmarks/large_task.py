@@ -3,9 +3,9 @@
 from torch import nn
 
 from skerry.tasks import turbine
-from skerry.tasks.turbine import heldout, site_data, site_heldout
+from skerry.tasks.turbine import ANY_CLASS_ANYWHERE, heldout, site_data, site_heldout
 
-__all__ = ["build_model", "heldout", "site_data", "site_heldout"]
+__all__ = ["ANY_CLASS_ANYWHERE", "build_model", "heldout", "site_data", "site_heldout"]
 
 
 def build_model() -> nn.Module:

@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from torch import nn
 
-from skerry.tasks.vibration import heldout, site_data, site_heldout  # noqa: F401
+from skerry.tasks.vibration import ANY_CLASS_ANYWHERE, heldout, site_data, site_heldout  # noqa: F401
 
 
 def build_model():

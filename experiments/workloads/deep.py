@@ -2,7 +2,7 @@
 
 from torch import nn
 
-from skerry.tasks.vibration import heldout, site_data, site_heldout  # noqa: F401
+from skerry.tasks.vibration import ANY_CLASS_ANYWHERE, heldout, site_data, site_heldout  # noqa: F401
 
 
 class Residual(nn.Sequential):

@@ -12,7 +12,7 @@ from skerry.ops.gradient_check import check_gradient
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.counting import hiding_rows
-from skerry.tasks.data_check import code_problem, far_heldout, far_targets
+from skerry.tasks.data_check import code_problem, far_heldout, far_targets, mix_note
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
@@ -68,7 +68,7 @@ def check_data(bundle: Bundle) -> str:
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"
-    notes = [counts, *agreement.notes(), *left_out.notes()]
+    notes = [counts, *agreement.notes(), *left_out.notes(), *filter(None, [mix_note(task, site, data)])]
     if not StateFolder(bundle.state_dir).rows.exists() or bundle.holds_earlier_run:  # or else the cut is made
         notes += check_cut(task, data, site, bundle.plan.training.withhold or None, aligns=bool(bundle.plan.align))
     check_readings(bundle, task, data)

@@ -3,6 +3,7 @@
 The messages quote a value, so they must stay on this machine.
 """
 
+import logging
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -10,9 +11,11 @@ from itertools import islice, takewhile
 from typing import Any
 
 import numpy as np
-from torch import nn
+import torch
+from torch import Tensor, nn, special
 
-from skerry.data.batches import Data, in_order, shuffled
+from skerry.data.batches import Data, count_classes, in_order, labels_of, shuffled
+from skerry.data.devices import tolerated
 from skerry.data.skipping import GuardedStream
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
@@ -28,6 +31,9 @@ MOST_FAULTS = 0.25  # of the rows. A site that is training looks for fewer, sinc
 PLAN_S, DOCTOR_S, SAMPLE_S = 5.0, 60.0, 2.0  # after which no more rows are read, and the rest are left to the run
 LEAST_CODE_SHARE, BLINDING = 0.03, 256.0  # of the rows, and how many times the code must widen its column's spread
 UNMASKED = 1e-3  # of the loss's usual slope by a feature; squashing a code, as a logarithm does, leaves less
+MORE_EVEN, LEAST_KNOWN = 0.3, 0.25  # in the entropy of held-out labels, and of them in classes that the site trains on
+
+log = logging.getLogger(__name__)
 
 
 def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
@@ -42,6 +48,8 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
             if not isinstance(data := task.site_data(site), GuardedStream):  # which reading may use up
                 far = far_targets(task, data, until_s)
                 codes += [code_problem(task, model, data, site.name)] if index in tried else []
+                if not index and (note := mix_note(task, site, data)):
+                    log.warning("%s: %s", task.name, note)
                 if far.rows and not far.far_rows and (heldout := far_heldout(task, site, data, until_s)):
                     far = heldout
         if far is not None and not far.rows and not all(codes):
@@ -52,6 +60,29 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
             raise far.refusal(site.name)
     if fleet.training.standardize and len(codes) == len(tried) and all(codes):
         raise BadInput(codes[0])
+
+
+def mix_note(task: Task, site: SiteInfo, training: Data) -> str | None:
+    """Rows that judge never change the loss, but can hint that the task should."""
+    if task.loss or task.has_any_class_anywhere or not task.has_site_heldout or (own := _classes(training)) is None:
+        return None
+    if (held := _classes(task.site_heldout(site))) is None:
+        return None
+    ours, theirs = (special.entr(each / each.sum()).sum() for each in (own, held))
+    if theirs > ours + MORE_EVEN and held[: len(own)][own[: len(held)] > 0].sum() > LEAST_KNOWN * held.sum():
+        return (
+            f"the classes of {site.name} are more evenly mixed in site_heldout() than in training. If sites differ in "
+            "their classes, but any may occur at any site, write ANY_CLASS_ANYWHERE = True in the task"
+        )
+    return None
+
+
+def _classes(data: Data | None) -> Tensor | None:
+    """Counted in a sample. Reading a stream may use it up."""
+    with tolerated():
+        if data is not None and not isinstance(data, GuardedStream):
+            return count_classes(torch.cat([x.flatten() for x in map(labels_of, _sample(data)) if x is not None]))
+    return None
 
 
 def far_heldout(task: Task, site: SiteInfo, training: Data, until_s: float | None = None) -> FarTargets | None:

@@ -76,6 +76,9 @@ class Task:
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.has_metric = False  # whether the fleet file names one
         self.is_balanced = False  # that metric counts all classes alike, and the loss is skerry's, which must do so too
+        self.has_any_class_anywhere = getattr(module, "ANY_CLASS_ANYWHERE", False)  # see `whole.class_mix`
+        if self.has_any_class_anywhere not in (True, False):
+            raise BadInput(f"{name}: ANY_CLASS_ANYWHERE must be True or False.")
         self.fleet_mix: Callable[[], FleetMix] = FleetMix  # known once the fleet has trained
         self.names: list[Names] = []  # of the tables that it has asked `read_rows` for so far
         self.shapes: list[tuple[int, ...]] = []  # of a row's parts, once it has returned arrays

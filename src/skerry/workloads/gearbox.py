@@ -53,4 +53,5 @@ class Farm(Source):
         return (windows * self._gains + rng.normal(0, NOISE, windows.shape)).astype(np.float32), labels
 
 
+ANY_CLASS_ANYWHERE = True
 site_data, site_heldout, heldout = data_hooks(Farm, SITE_HELDOUT_ROWS, HELDOUT_ROWS)

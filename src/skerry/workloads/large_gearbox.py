@@ -14,4 +14,5 @@ class LargeFarm(gearbox.Farm):
     makes, makes_a_site, median_rows = 9 * gearbox.MAKES, 9 * gearbox.MAKES_A_SITE, 9 * gearbox.MEDIAN_ROWS
 
 
+ANY_CLASS_ANYWHERE = True
 site_data, site_heldout, heldout = data_hooks(LargeFarm, gearbox.SITE_HELDOUT_ROWS, gearbox.HELDOUT_ROWS)

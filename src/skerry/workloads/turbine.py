@@ -78,4 +78,5 @@ class Turbine(Source):
         return readings.astype(np.float32), labels
 
 
+ANY_CLASS_ANYWHERE = True
 site_data, site_heldout, heldout = data_hooks(Turbine, SITE_HELDOUT_ROWS, HELDOUT_ROWS)

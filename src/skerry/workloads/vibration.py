@@ -56,4 +56,5 @@ class Bearing(Source):
         return (0.6 * waves * self._gain + self._bias).astype(np.float32), labels
 
 
+ANY_CLASS_ANYWHERE = True
 site_data, site_heldout, heldout = data_hooks(Bearing, SITE_HELDOUT_ROWS, HELDOUT_ROWS)

@@ -3,57 +3,27 @@ import pytest
 import torch
 
 from skerry.formats.align import AlignSettings
+from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.judge import Judge, Losses
 from skerry.learning.align.sketch import Directions, RankScheduler
 from skerry.learning.align.whitening import Side
 from skerry.whole.class_mix import ClassMix, wants_adjustment
 
 
-def adjusts(training, heldout):
-    weights = training.sum(axis=1)
-    fleet = training.sum(axis=0) / weights.sum()
-    evidence = [ClassMix(*counts, fleet).evidence(counts[0].sum()) for counts in zip(training, heldout, strict=True)]
-    return wants_adjustment(np.average(evidence, axis=0, weights=weights), weights.sum())
+def adjusts(training):
+    fleet = FleetMix.of(training.astype(float), training.sum()).expected
+    evidence = [ClassMix(counts, fleet).evidence(counts.sum()) for counts in training]
+    return wants_adjustment(np.average(evidence, 0, training.sum(1)), training.sum())
 
 
-@pytest.mark.parametrize("sites", [6, 16, 200])
-def test_the_loss_is_adjusted_only_where_any_class_is_scored_at_any_site(sites):
-    random = np.random.default_rng(sites)
-    mixes = random.dirichlet(np.full(12, 0.1), sites)
-    training = random.multinomial(1400, mixes)
-    assert adjusts(training, random.multinomial(600, np.full(12, 1 / 12), sites))
-    assert not adjusts(training, random.multinomial(600, mixes))
-    assert not adjusts(training, random.multinomial(600, mixes.mean(axis=0), sites))
-
-
-@pytest.mark.parametrize("heldout", [[1, 0, 0, 0], [0.97, 0.01, 0.01, 0.01], [0, 1 / 3, 1 / 3, 1 / 3]])
-def test_held_out_rows_of_a_quiet_spell_or_of_a_breakdown_do_not_adjust_the_loss(heldout):
+@pytest.mark.parametrize("sites", [6, 300])
+def test_the_loss_is_adjusted_where_the_task_asks_and_classes_meet(sites):
     random = np.random.default_rng(0)
-    assert not adjusts(random.multinomial(8000, [0.7, 0.1, 0.1, 0.1], 4), random.multinomial(500, heldout, 4))
-
-
-@pytest.mark.parametrize("heldout", [[0.75, 0.25, 0], [0.76, 0.12, 0.12]], ids=["an icy week", "old faults"])
-def test_held_out_rows_with_more_faults_do_not_adjust_the_loss(heldout):
-    random = np.random.default_rng(0)
-    assert not adjusts(random.multinomial(8000, [0.94, 0.02, 0.04], 4), random.multinomial(2000, heldout, 4))
-
-
-def test_an_adjusted_loss_owes_nothing_to_the_held_out_mix():
-    own, fleet = np.array([900, 100, 0]), np.array([0.94, 0.03, 0.03])
-    assert np.array_equal(*(ClassMix(own, np.array(each), fleet).shift(3) for each in ([50, 50, 0], [34, 33, 33])))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no setting says that any class may occur at any site")
-def test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out():
-    random = np.random.default_rng(0)
-    training = random.multinomial(1400, random.dirichlet(np.full(12, 0.1), 16))
-    assert adjusts(training, random.multinomial(600, np.full(12, 1 / 12), 16)) == adjusts(training, training)
+    assert adjusts(random.multinomial(1400, random.dirichlet(np.full(12, 0.1), sites)))
 
 
 def test_sites_with_one_class_of_many_each_keep_the_plain_loss():
-    random = np.random.default_rng(0)
-    training = 500 * np.eye(30, dtype=np.int64)[random.integers(30, size=100)]
-    assert not adjusts(training, random.multinomial(600, np.full(30, 1 / 30), 100))
+    assert not adjusts(500 * np.eye(30, dtype=np.int64)[np.random.default_rng(0).integers(30, size=100)])
 
 
 def test_a_later_pass_wins_a_near_tie_but_the_loss_cannot_creep_up():

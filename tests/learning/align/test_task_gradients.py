@@ -1,8 +1,11 @@
 import msgspec
+import pytest
 import torch
 
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Trial
+from skerry.tasks.data_check import mix_note
+from skerry.tasks.loading import SiteInfo, load_task
 
 TASK = """
 import torch
@@ -32,19 +35,27 @@ def heldout():
 """
 
 
-def figures(path, mix, scramble=1, **settings):
-    path.write_text(TASK.format(mix=mix, scramble=scramble))
+def figures(path, mix, scramble=1, asks=False, **settings):
+    path.write_text(TASK.format(mix=mix, scramble=scramble) + "ANY_CLASS_ANYWHERE = True" * asks)
     align = {"models": 2000, "most_passes": 60, "settings": {"fleet_rows": 1024}}
     torch.set_num_threads(1)
     found = run(msgspec.convert({"task": str(path), "sites": 4, "steps": 50, "align": align, **settings}, Trial))
     return found["accuracy"], found["passes"], found.get("loss_after")
 
 
-def test_the_loss_is_adjusted_only_if_a_sites_own_held_out_labels_ask_for_it(tmp_path):
-    any_class = figures(tmp_path / "any.py", "torch.ones(4)")
-    usual_classes = figures(tmp_path / "usual.py", "usual(site.index)")
-    assert any_class[0] > usual_classes[0] + 10
-    assert figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3) == any_class
+def test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out(tmp_path):
+    plain, adjusted = (figures(tmp_path / f"any_{asks}.py", "torch.ones(4)", asks=asks) for asks in (False, True))
+    assert figures(tmp_path / "usual.py", "usual(site.index)")[1:] == plain[1:]  # they do judge the seal
+    assert figures(tmp_path / "asks.py", "usual(site.index)", asks=True)[1:] == adjusted[1:]
+    assert figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3, asks=True) == adjusted
+    assert adjusted[0] > plain[0] + 10
+
+
+@pytest.mark.parametrize(("mix", "asks"), [("torch.ones(4)", 0), ("torch.ones(4)", 1), ("usual(site.index)", 0)])
+def test_more_even_held_out_rows_bring_a_hint(tmp_path, mix, asks):
+    (path := tmp_path / "task.py").write_text(TASK.format(mix=mix, scramble=1) + "ANY_CLASS_ANYWHERE = True" * asks)
+    task, site = load_task(path), SiteInfo(0, 4, "north", None, 0)
+    assert bool(mix_note(task, site, task.site_data(site))) == ("ones" in mix and not asks)
 
 
 RAW_UNITS = """

@@ -6,6 +6,7 @@ from skerry.learning.simulate.sweep import grid, trial_of
 TASK = """
 import torch
 
+ANY_CLASS_ANYWHERE = True
 USUAL = [*range(8), *range(8), 0, 0, 1, 2]
 
 def build_model():

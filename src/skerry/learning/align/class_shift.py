@@ -1,7 +1,7 @@
 """Adjusts a classifier's loss during the passes, by a hook on its outputs, so that a user's own loop gets it too.
 
 It has two parts: the fleet's mix of classes, if the metric counts them alike, and how the site's differs from that, if
-the fleet finds that it should: see `whole.class_mix`. Both come from rows that train.
+the task asks for it: see `whole.class_mix`. Both come from rows that train.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -27,7 +27,6 @@ from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Floats
 from skerry.whole.class_mix import ClassMix
 
-LEAST_HELDOUT_ROWS = 16  # the mix of classes of fewer would tell their labels
 MOST_WATCHED = 256  # outputs of a batch
 
 
@@ -101,12 +100,9 @@ class ClassShift:
 
     @cached_property
     def vote(self) -> ClassMix | None:
-        """With the labels of `site_heldout`. A site that cannot read them has no say, and follows the others."""
+        """If the task asks. A site that cannot count its classes has no say, and follows the others."""
         with tolerated():
-            heldout = self._task.site_heldout(self._site) if self._task.has_site_heldout and self._own else None
-            counts = None if heldout is None else label_counts(heldout)
-            if self._own and counts is not None and counts.sum() >= LEAST_HELDOUT_ROWS:
-                return ClassMix(self._own.mix.training, counts.numpy(), self._fleet)
+            return self._own.mix if self._task.has_any_class_anywhere and self._own else None
         return None
 
     @cached_property
@@ -131,7 +127,7 @@ class ClassShift:
             *features, labels = for_model(next(shuffled(data, 2, [0])), self._model)
             if (axis := class_axis(self._model(*features), labels)) is None or (own := label_counts(data)) is None:
                 return None
-        return _Own(axis, ClassMix(own.numpy(), own.numpy(), self._fleet)) if own.any() else None
+        return _Own(axis, ClassMix(own.numpy(), self._fleet)) if own.any() else None
 
     @cached_property
     def _balanced(self) -> Objective | None:
