@@ -22,17 +22,33 @@ An error while a site counted its classes was remembered as "no adjustment", so 
 | --- | --- | --- | --- |
 | Accuracy | 82.6 | 78.3 | 82.5 |
 
-Never adjusting was not shipped, since it [costs that workload 10 points](aligning.md#the-loss), and always adjusting costs another 24. So held-out labels still make that one choice. Only a new setting could replace them.
+Never adjusting was not shipped, since it [costs that workload 10 points](aligning.md#the-loss), and always adjusting costs another 24. So held-out labels went on making that one choice, until [the task did](#the-task-says).
 No rule on training rows can: on those of `tests/learning/align/test_task_gradients.py`, adjusting gains over 10 points where any class occurs at any site, and loses 16 where sites keep their mix.
 
 **A test that passes partly by luck.** With the new target, `test_three_cells_that_take_turns_on_five_models_keep_their_gap` scored 83.0, against a bound of 84.4. Its closing had kept pass 24 of 46, by the loss on a few withheld rows.
 Changing `BLEND` by up to a tenth shows the spread. The old target gave 85.3, 84.7, 85.0, 84.5, 84.7 and 84.6. The new one gave 83.0, 85.1, 84.8, 84.7, 85.0 and 83.8: the same median, with two poor draws.
 The blend now has one row more, as training's has, which gives 84.8. That is another draw, and no cure. The choice of the pass is what should be mended.
 
-**Tests:** `tests/learning/test_class_weights.py`, and those on held-out rows in `tests/learning/align/test_rules.py`.
+**Tests:** `tests/learning/test_class_weights.py`.
 
 **Costs.** A task whose classes are uneven in the whole fleet, and whose held-out rows are even, must now name the metric to have them weighted. With over 256 classes the passes are neither adjusted nor, if sketched, balanced.
 Nor are those of a run that 0.8.0 planned. Published figures for 600 sites were not measured again.
+
+## The task says
+
+Two fleets with the same training rows and the same metric can want opposite losses, so the user must state which. A task now does, by `ANY_CLASS_ANYWHERE = True`. Held-out labels only bring a hint from `plan` and `doctor`.
+
+| Default | For | Against |
+| --- | --- | --- |
+| Adjust wherever training rows are skewed and classes meet | Tasks with even held-out rows need no new line | Held-out rows that are split off a site's own log have its mix. Those tasks would lose up to 16 points, and without `site_heldout()` nothing could warn them |
+| **Chosen:** the plain loss | It is what pooled training does. [Over four workloads](aligning.md#the-loss) its mean is 76.1, against 73.3 | `turbine`, `gearbox`, `vibration` and their variants need the line, which they have |
+
+At 6 and at 40 sites the old rule adjusted just those, and not `narrow_gearbox`, `pumps`, `logbooks`, `alarms`, `echoes` or `modes`. So their losses stay as they were.
+The line is in the task since it is a fact of the data, which every fleet file and the simulator must share.
+
+**Cost.** A task that relied on even held-out rows loses up to 10 points until it has the line. Sites still send 35 numbers of evidence once, of which two are used, so that stored passes replay.
+
+**Test:** `test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out`.
 
 ## Mended data
 
