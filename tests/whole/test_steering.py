@@ -105,10 +105,10 @@ def test_the_loss_is_adjusted_only_where_known_sites_are_scored_on_another_mix(s
 
     def reading_of(site, last):
         own = np.array([700, *np.roll([280, 10, 10], site)])
-        mix = ClassMix(own, np.full(4, 250) if scores_all_classes else own, np.array([0.7, 0.1, 0.1, 0.1]))
+        mix = ClassMix(own, np.array([0.7, 0.1, 0.1, 0.1]))
         outputs = 9 * np.eye(4).repeat(own // 10, 0) + knows_sites * 0.3 * np.log(own)
         leaning = mix.leaning(outputs) if last and not last[1].adjusts else None
-        return Reading(1000, tuple(mix.evidence(1000).tolist()), leaning=leaning)
+        return Reading(1000, tuple(mix.evidence(1000).tolist()) * scores_all_classes, leaning=leaning)
 
     assert {each.adjusts for each in visits(reading_of)[50:]} == {scores_all_classes and knows_sites}
 
