@@ -616,3 +616,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [`forecast` held the layers under a head of zeros](bug-forecast-held-layers.md)
 - [A callback found no sampler on the trainer's loader](bug-trainers-loader-had-no-sampler.md)
 - [Most clocks ahead ended a run before it began](bug-clocks-end-an-untrained-run.md)
+- [A regression kept its average for any absent site](bug-regression-keeps-its-average.md)
+- [The seal gave up a dead site's class for the same accuracy](bug-class-given-up-for-nothing.md)
+- [An average that beat only a minority's passes passed `verify`](bug-average-beats-a-minority.md)
+- [`finish` did not end the seal's wait, and a second copy's dropped the passes](bug-late-finish-is-not-an-order.md)

@@ -54,7 +54,7 @@ A first rule allowed only for the chance in sampling. Sites of the zoo differ by
 
 ## What stays open
 
-- **Sites without means keep the old bound:** regressions, several flags, rows of varying length or of over 4,096 values, raw readings without gossip, classes of under 48 rows, and sites outside the average. So do classes whose means are alike.
-  Binning a single target into classes is left to try. `test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others[False]` and `test_two_cells_of_three_seal_a_moderate_gain_without_the_third` are expected to fail.
+- **Sites without means keep the old bound:** several flags, rows of varying length or of over 4,096 values, raw readings without gossip, classes of under 48 rows, and sites outside the average. So do classes whose means are alike.
+  Regressions [got means later](bug-regression-keeps-its-average.md). `test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others[False]` and `test_two_cells_of_three_seal_a_moderate_gain_without_the_third` are expected to fail.
 - **Equal means prove nothing.** The experiment's `hidden` site mirrors its rows at the mean of their class. Its share at risk was about an ordinary site's in every fleet, so the judges have the same evidence for both. None of those fleets lost by shipping.
 - `seal-weight-away` has [another cause](bug-passes-without-much-of-the-weight.md).

@@ -10,15 +10,17 @@ import os
 import sys
 from unittest.mock import patch
 
+import numpy as np
+
 from skerry.learning.simulate import aligning, members, run
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.merge.seal import hearing
-from skerry.merge.seal.verdict import verdict
+from skerry.merge.seal.verdict import _by_likeness, verdict
 from skerry.tasks.model import tensors_of
 
 
 def compare(settings):
-    found, settings = dict(settings), dict(settings, task="experiments.seal.odd_site", **{"align.dead": 0.25})
+    found, settings = dict(settings), {"task": "experiments.seal.odd_site", **settings, "align.dead": 0.25}
     os.environ.update(ZOO=settings.pop("zoo"), ODD=settings.pop("odd"))
     death, models, hear, apply = float(settings.pop("death")), {}, aligning._Run.hear, members.Members.apply
 
@@ -37,12 +39,15 @@ def compare(settings):
     def decide(sums, metric, sites, retired):
         found.setdefault("shipped", verdict(sums, metric, [each._replace(class_means=b"") for each in sites]).ships)
         found.setdefault("ships", (decided := verdict(sums, metric, sites, retired)).ships)
+        away = [not each.has_scored for each in sites]
+        found.setdefault("at_risk", round(_by_likeness(sums, sites, away, np.ones(len(sites)))[-1], 2))
         return decided
 
     def align(setup, averaged, scores):
         result = aligning.align(setup, averaged, scores)
-        found["average"] = round(before := scores(averaged)["accuracy"], 1)
-        found.update({name: round(scores(each)["accuracy"] - before, 1) for name, each in models.items()})
+        headline = "accuracy" if "accuracy" in scores(averaged) else "r2"
+        found["average"] = round(before := scores(averaged)[headline], 1)
+        found.update({name: round(scores(each)[headline] - before, 1) for name, each in models.items()})
         return result
 
     with (

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 import torch
 
-from skerry.formats.class_means import affordable_classes, decode_means
+from skerry.formats.class_means import affordable_classes, decode_halves, decode_means
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import STANDARD
 
 
-def recorded(batches, site_rows=10**6, scales=STANDARD):
+def recorded(batches, site_rows=10**6, scales=STANDARD, decode=decode_means):
     means = ClassMeans(48, 16)
     for batch in batches:
         means.see(batch)
-    return decode_means(means.encoded(lambda _: scales, site_rows))
+    return decode(means.encoded(lambda _: scales, site_rows))
 
 
 def rows(*counts):
@@ -66,3 +66,18 @@ def test_a_short_life_does_not_replace_the_means_of_a_longer_one():
 
 def test_a_small_budget_in_a_large_fleet_pays_for_none():
     assert [affordable_classes(budget, [range(30)] * 20) for budget in (2e6, 1e9)] == [0, 16]
+
+
+def test_quantities_have_a_low_and_a_high_half_whose_targets_no_spike_moves():
+    (targets := torch.linspace(0, 1, 1000)[:, None].repeat(1, 2))[-1, 0] = 1e30
+    low, high = recorded([(rows(1000)[0], targets)], decode=decode_halves)
+    assert (low.target, high.target) == pytest.approx((0.5, 1.5), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("counts", "classes", "halves"), [([1] * 95, 0, 0), ([1] * 96, 0, 2), ([100, 50, 50], 3, 2), ([100, 99, 1], 2, 0)]
+)
+def test_no_half_shows_a_few_rows_alone_or_beside_the_classes_in_it(counts, classes, halves):
+    features, labels = rows(*counts)
+    found = [recorded([(features, labels.float())], decode=each) for each in (decode_means, decode_halves)]
+    assert [*map(len, found)] == [classes, halves]

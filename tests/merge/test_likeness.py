@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 import torch
 
-from skerry.formats.class_shares import encode_shares
+from skerry.formats.class_shares import QUANTITIES, encode_shares
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import STANDARD
 from skerry.merge.seal.verdict import UNCOVERED, Standing, verdict
@@ -83,3 +85,26 @@ def test_30_sites_of_600_that_no_judge_is_like_are_not_taken_for_a_sample_of_the
 def test_a_salvage_that_shows_no_gain_does_not_blame_the_sites_that_it_goes_without():
     sites = 6 * [Standing(ROWS, True, True)] + 4 * [Standing(0, False, False, rows=ROWS, traced=ROWS, is_gone=True)]
     assert not any(verdict(recalls([500] * CLASSES, 0.86, 0.85, 6, loss=1.1), None, sites))
+
+
+def power_of(site, wind=0.0, wiring=0, offset=0.0):
+    """Sixteen sensors follow four states. The target is in whole kilowatts."""
+    states = normal(site, ROWS, 4) + torch.tensor([wind, 0, 0, 0])
+    power = states[:, 0] + 0.5 * states[:, 1].sin() + offset
+    return states @ normal(100 + wiring, 4, 16) / 2, (3000 + 400 * power).round()
+
+
+def with_r2(r2):
+    return Scored(1 - r2, Tally("quantities", [[1], [1 - r2], [1 - r2], [0], [1]]).times(5 * ROWS))
+
+
+@pytest.mark.parametrize(
+    ("odd", "ships"),
+    [({}, True), ({"wind": 0.4}, True), ({"wind": 2.0}, False), ({"wiring": 1}, False), ({"offset": 0.7}, False)],
+    ids=str,
+)
+def test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judges_have(odd, ships):
+    rows = [*(power_of(site, wind=(site - 2) / 4) for site in range(5)), power_of(5, **odd)]
+    sites = [Standing(ROWS, at < 5, at < 5, QUANTITIES, class_means=means_of(each)) for at, each in enumerate(rows)]
+    sums = Withheld(5 * ROWS, 5, 4000, 0, 5 * ROWS, 5 * ROWS, with_r2(0.93), with_r2(0.86), lead=Paired(10, 1.0))
+    assert verdict(sums, None, sites)[:2] == (ships, None if ships else UNCOVERED)

@@ -239,3 +239,11 @@ def test_held_out_rows_on_which_the_tasks_own_headline_is_unknown_do_not_overrul
     sums = recalls([4000, 4000], 0.7, 0.7, own_weight=ROWS)
     sums = replace(sums, final=replace(sums.final, own=900), average=replace(sums.average, own_excess=Paired(5, 1)))
     assert improves(replace(sums, heldout=recalls([400, 400], 0.7, 0.65)), Metric("pr_auc", "higher"))
+
+
+@pytest.mark.parametrize(
+    ("chosen", "rows", "ships"), [(None, ROWS, False), (Metric.named("accuracy"), ROWS, True), (None, 100, True)]
+)
+def test_a_dead_sites_own_class_is_not_given_up_for_about_the_same_accuracy(chosen, rows, ships):
+    sites = fleet(11, 1, [1 / 11] * 11 + [0], [1 / 21] * 11 + [10 / 21], weight=rows)
+    assert verdict(recalls([500] * 11 + [0], 0.883, 0.922, 11), chosen, sites).ships is ships

@@ -1,5 +1,6 @@
 """Which order a plain `finish` gives to a fleet that is aligning."""
 
+import shutil
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -45,4 +46,20 @@ def test_such_an_order_does_not_keep_a_later_one_from_ending_a_hold(project, mon
 
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     for is_holding in (False, True):
-        assert not skerry_json("finish", project.observer)["quick"] and bool(orders) == is_holding
+        assert not skerry_json("finish", project.observer)["quick"]
+        assert any(order.cutoff_s == cutoff_s for order in orders) == is_holding
+
+
+@pytest.mark.parametrize("is_holding", [False, True])
+def test_nor_does_repeating_it_from_another_copy_of_the_bundle_end_aligning(project, monkeypatch, tmp_path, is_holding):
+    project.provision()
+    cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
+
+    async def ask(site, request, kind):
+        orders.extend(filter(None, [request.order]))
+        stage = {"aligning": is_holding or bool(orders), "is_holding": is_holding and not orders}
+        return FinishReply(cutoff_s, cutoff_s + 1, has_order=bool(orders), **stage)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    for observer in (shutil.copytree(project.observer, tmp_path / "copy"), project.observer):
+        assert not skerry_json("finish", observer)["quick"] and orders

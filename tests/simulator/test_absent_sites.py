@@ -17,6 +17,7 @@ from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.merge.learner import Gossiped
+from skerry.merge.seal.value import MISSED
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
 from skerry.verify.findings import not_judged
@@ -261,7 +262,21 @@ def test_two_cells_of_three_keep_the_average_for_a_moderate_gain_and_name_the_th
     assert set(manifest.scorecard.unjudged.sites) == dark
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows without classes have no recorded means")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sites have no recorded means")
 def test_two_cells_of_three_seal_a_moderate_gain_without_the_third(without_an_unknown_cell):
     manifest, _ = without_an_unknown_cell
     assert manifest.corrections, manifest.cut_short
+
+
+def test_an_average_that_only_beat_the_passes_of_a_few_sites_is_not_taken_for_the_best():
+    with aligning(5) as (fleet, trouble):
+        fleet.loss = lambda passes: 1.05
+        heavy, light = (order := sorted(range(5), key=weight_of))[3:], order[0]
+        run_to_pass(fleet, 2, site=light)
+        heal = trouble.isolate(heavy)
+        run_to(fleet, "sealing", site=light)
+        heal()
+        contributors(fleet)
+    manifest = fleet.finals[0].manifest
+    assert manifest.judged_weight == sum(map(weight_of, order))
+    assert (manifest.cut_short, manifest.is_unjudged, bool(manifest.refused)) == (MISSED, True, True)

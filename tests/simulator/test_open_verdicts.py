@@ -89,11 +89,12 @@ def test_past_the_deadline_lost_trainers_with_most_of_the_weight_still_get_ten_m
     assert fleet.finals[0].manifest.corrections
 
 
-def test_an_order_ends_the_wait():
+@pytest.mark.parametrize("quick", [True, False])
+def test_an_order_ends_the_wait(quick):
     with sealing(4, 4, duration_s=20 * HOUR_S) as (fleet, trouble):
         heal = without_a_site(fleet, trouble)
         fleet.run_for(0.5 * (fleet.plan.duration_s - fleet.now_s))
-        give_order(fleet, 0, fleet.plan.cutoff_s, quick=True)
+        give_order(fleet, 0, fleet.plan.cutoff_s, quick=quick)
         assert fleet.run_until(lambda: fleet.events("sealed"), within_s=180)
         heal()
 

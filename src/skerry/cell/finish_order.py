@@ -66,9 +66,8 @@ class FinishOrder:
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
         down = (member for member in self._context.members if not self._context.peers.is_up(member))
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
-        return FinishReply(
-            clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness(), is_holding
-        )
+        quick, has_order = self.quick.is_set(), standing.has_order
+        return FinishReply(clock.cutoff_s, elapsed_s, aligning, quick, awaited, self.readiness(), is_holding, has_order)
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""

@@ -246,6 +246,7 @@ class FinishReply(Message, frozen=True):
     awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
     readiness: Readiness = "ready"
     is_holding: bool = False  # its passes wait for absent sites
+    has_order: bool = False
 
 
 class Survey(Message, frozen=True, tag=12):

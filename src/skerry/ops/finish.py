@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 ENOUGH_SITES, WITNESSES = 3, 6
 FIRST_BATCH = 4  # each later batch of sites is twice as large
+JUST_BEFORE_S = 0.001  # the cutoff of a late order. With the plan's own, the passes would wait for nobody
 _CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
 _UNTRAINED = (
     "no site that answers has trained yet, so the run would end without a model. "
@@ -38,7 +39,7 @@ _UNJUDGED = (
 _TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
 _GOES_ON = "The passes wait for absent sites, so this order lets them go on. To end aligning instead, add --quick."
-_ALIGNS_ON = "The fleet is aligning, as the earlier order asked. To end that too, add --quick."
+_ALIGNS_ON = "The fleet is aligning or sealing, as the earlier order asked. To cut that short, add --quick."
 
 
 @dataclass(frozen=True)
@@ -96,16 +97,15 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     raise BadInput(_TOO_SOON)
                 quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
-                    is_first = known_s == plan.cutoff_s and plan.digest not in _noted(bundle)
                     cells = await ask(_of_each_cell(plan), None) if known_s == plan.cutoff_s else {}
                     is_holding = any(reply.is_holding for reply in cells.values())
+                    has_order = any(reply.has_order for reply in (replies | cells).values())
+                    is_first = known_s == plan.cutoff_s and not has_order and plan.digest not in _noted(bundle)
                     quick = is_first and not is_holding
                     log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _ALIGNS_ON)
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
-                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
-                if ordered.cutoff_s == plan.cutoff_s and not (quick or is_holding):
-                    _note(bundle, ordered)
-                    return _awaiting(ordered, plan, silent - heard)
+                cutoff_s = min(known_s, soon_s, plan.cutoff_s - JUST_BEFORE_S * (not is_aligning))
+                ordered = Ordered(cutoff_s, elapsed_s, soon_s < known_s, [], quick, merge_s)
                 order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick, gives_up=gives_up)
                 batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))

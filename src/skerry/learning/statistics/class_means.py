@@ -1,6 +1,6 @@
 """Keeps a sample of the rows that a site trains on, and sums it up as `formats.class_means`.
 
-Only rows with one class each have such means. The sample is never written down.
+Only rows with one class each, or with quantities, have such means. The sample is never written down.
 """
 
 from collections.abc import Callable
@@ -12,7 +12,7 @@ import torch
 from numpy.typing import NDArray
 
 from skerry.data.batches import IGNORED
-from skerry.formats.class_means import FEATURES, Mean, encode_means
+from skerry.formats.class_means import FEATURES, Half, Mean, encode_halves, encode_means
 from skerry.learning.retention.odds import labels_in
 from skerry.tasks.scaling.readings import tensors_by_place
 from skerry.tensors.scales import Floats
@@ -20,6 +20,7 @@ from skerry.tensors.scales import Floats
 MOST_ROWS, MOST_VALUES, MOST_COLUMNS = 4096, 2**20, 4096
 HIDDEN = 128
 FURTHEST = 16.0  # in the fleet's spreads, so that no spike decides a mean
+EXTREME_SHARE = 0.02  # of a half's targets at either end, likewise
 
 Rows = NDArray[np.float32]
 Scales = Callable[[int], Floats | None]  # of the tensor at a place in the batches, if all sites have the same
@@ -33,23 +34,25 @@ class ClassMeans:
         self._held = self._seen = 0
         self._encoded, self._encoded_of = b"", 0  # and of how many rows that were seen, perhaps in an earlier life
         self._is_suited = most_classes > 1
+        self._may_be_classes = self._may_be_quantities = True  # whole numbers in floats are both, and the seal chooses
 
     def see(self, batch: Any) -> None:
-        if not self._is_suited or (labels := labels_in(batch)) is None or not (count := labels.numel()):
+        if not self._is_suited or (labels := labels_in(batch)) is None or not labels.numel():
             return
-        tensors = tensors_by_place(batch)
+        tensors, count = tensors_by_place(batch), labels.size(0)
         inputs = {place: each for place, each in tensors.items() if each is not labels}
         parts = [(place, each.numel() // count, not each.is_floating_point()) for place, each in inputs.items()]
         self._parts, columns = self._parts or parts, sum(size for _, size, _ in parts)
         are_plain = all(_is_plain(each, count) for each in tensors.values())
-        if not (are_plain and parts == self._parts and 0 < columns <= MOST_COLUMNS):
+        self._may_be_classes &= labels.numel() == count
+        self._may_be_quantities &= labels.is_floating_point()
+        has_targets = self._may_be_classes or self._may_be_quantities
+        if not (are_plain and has_targets and parts == self._parts and 0 < columns <= MOST_COLUMNS):
             return self._give_up()
-        rows = np.hstack(
-            [each.detach().reshape(count, -1).float().cpu().numpy() for each in (*inputs.values(), labels)]
-        )
+        *values, targets = (each.detach().reshape(count, -1).float().cpu() for each in (*inputs.values(), labels))
+        rows = np.hstack([each.numpy() for each in (*values, targets.sum(1, keepdim=True))])
         rows = rows[np.isfinite(rows[:, -1]) & (rows[:, -1] != IGNORED)]
-        if (rows[:, -1] != rows[:, -1].round().clip(0, 2**16 - 1)).any():
-            return self._give_up()
+        self._may_be_classes &= bool((rows[:, -1] == rows[:, -1].round().clip(0, 2**16 - 1)).all())
         self._chunks.append(rows)
         self._held, self._seen = self._held + len(rows), self._seen + len(rows)
         if self._held > 2 * _room(rows):
@@ -57,16 +60,11 @@ class ClassMeans:
 
     def encoded(self, scales: Scales, site_rows: int) -> bytes:
         """Of the commonest classes with enough rows to hide one. After a restart, the longer life's count."""
-        if self._chunks and self._seen >= self._encoded_of:
-            rows, means = self._sample(), {}
-            labels, held = np.unique(rows[:, -1], return_counts=True)
-            counts = held * min(1, site_rows / len(rows))  # a loop may noise its rows
-            inputs = self._inputs(rows, scales)
-            for at in np.argsort(-counts, kind="stable")[: self._most_classes]:
-                if inputs is not None and counts[at] >= self._least_rows:
-                    found = _features(inputs[rows[:, -1] == labels[at]])
-                    means[int(labels[at])] = Mean(found.mean(0), found.var(0, ddof=1).sum() / counts[at])
-            self._encoded, self._encoded_of = encode_means(means), self._seen
+        if self._is_suited and self._held and self._seen >= self._encoded_of:
+            inputs = self._inputs(rows := self._sample(), scales)
+            real = min(1, site_rows / len(rows))  # a loop may noise its rows
+            self._encoded = b"" if inputs is None else self._summed_up(_features(inputs), rows[:, -1], real)
+            self._encoded_of = self._seen
         return self._encoded
 
     def state_dict(self) -> dict[str, Any]:
@@ -74,6 +72,24 @@ class ClassMeans:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._encoded, self._encoded_of = state["encoded"], state["of"]
+
+    def _summed_up(self, features: Floats, targets: Rows, real: float) -> bytes:
+        """That share of the rows are `real` ones."""
+
+        def mean_of(chosen: NDArray[np.bool_]) -> Mean:
+            return Mean(features[chosen].mean(0), features[chosen].var(0, ddof=1).sum() / (real * chosen.sum()))
+
+        labels, held = np.unique(targets, return_counts=True)
+        is_low, halves = targets <= labels[np.abs(held.cumsum() - len(targets) / 2).argmin()], b""
+        is_hidden = real * min(is_low.sum(), (~is_low).sum()) >= self._least_rows
+        if self._may_be_quantities and len(labels) > 2 and is_hidden:
+            halves = encode_halves(*(Half(mean_of(each), _usual(targets[each])) for each in (is_low, ~is_low)))
+        commonest = np.argsort(-held, kind="stable")[: self._most_classes - 2 * bool(halves)]
+        shown = commonest[(real * held[commonest] >= self._least_rows) & self._may_be_classes]
+        rests = (real * (each & ~np.isin(targets, labels[shown])).sum() for each in (is_low, ~is_low))
+        if any(0 < rest < self._least_rows for rest in rests):  # a half less its classes would show those rows
+            halves = b""
+        return encode_means({int(labels[at]): mean_of(targets == labels[at]) for at in shown}) + halves
 
     def _give_up(self) -> None:
         self._is_suited, self._chunks, self._encoded = False, [], b""
@@ -106,6 +122,11 @@ class ClassMeans:
 def _is_plain(values: torch.Tensor, rows: int) -> bool:
     is_dense = values.layout == torch.strided and not (values.is_nested or values.is_complex() or values.is_quantized)
     return is_dense and values.shape[:1] == (rows,) and values.numel() > 0
+
+
+def _usual(targets: Rows) -> float:
+    ends = np.quantile(values := targets.astype(np.float64), [EXTREME_SHARE, 1 - EXTREME_SHARE])
+    return float(values.clip(*ends).mean())
 
 
 def _room(rows: Rows) -> int:

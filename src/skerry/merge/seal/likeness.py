@@ -3,17 +3,20 @@
 The yardstick of a class is the distance from its mean at the judges to that of the nearest other class. If a share of
 a site's rows has other readings or other labels, its mean moves by about that share of the yardstick. Twice as many
 are counted. The nearer that chance and the judges' own variety come to the yardstick, the less is known.
+
+Quantities have a low and a high half in place of classes. A windier site has both higher, so the means are first moved
+to the same targets, along the line through the judges'. Targets beyond those of every judge count as a gap too.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 from statistics import fmean
 
 import numpy as np
 
-from skerry.formats.class_means import FEATURES, Mean, decode_means
+from skerry.formats.class_means import FEATURES, Half, Mean
 from skerry.formats.tally import CLEARLY, Floats
 
 CHANCE = CLEARLY * math.sqrt(2 / FEATURES)  # by which a squared distance may exceed its noise
@@ -22,11 +25,11 @@ CAUTION = 2.0
 
 
 class Judges:
-    def __init__(self, judges: Iterable[tuple[Floats, bytes]]) -> None:
+    def __init__(self, judges: Iterable[tuple[Floats, Mapping[int, Mean]]]) -> None:
         """Each has its rows of each class, and its means."""
         self._classes = defaultdict[int, list[tuple[float, Mean]]](list)
-        for rows, encoded in judges:
-            for label, mean in decode_means(encoded).items():
+        for rows, means in judges:
+            for label, mean in means.items():
                 if label < len(rows) and rows[label]:
                     self._classes[label].append((rows[label], mean))
         pairs = [pair for each in self._classes.values() for pair in pairwise(mean for _, mean in each)]
@@ -39,13 +42,13 @@ class Judges:
             for label, each in self._classes.items()
         }
 
-    def at_risk(self, encoded: bytes, rows: Floats, all_rows: Floats, lone: float) -> float:
+    def at_risk(self, means: Mapping[int, Mean], rows: Floats, all_rows: Floats, lone: float) -> float:
         """The share of a site's rows that no judge stands for. `lone` is the chance of that where nothing is known.
 
         A rare class counts as much as any other, if that gives more.
         """
         risks = np.full(len(rows), lone, np.float64)
-        for label, mean in decode_means(encoded).items():
+        for label, mean in means.items():
             if yardstick := self._yardsticks.get(label):
                 mean, pool = Mean(mean.features, mean.noise + self._variety), self._pools[label]
                 gap = math.sqrt(max(0, _squared_gap(mean, pool, CHANCE)))
@@ -58,6 +61,29 @@ class Judges:
     def _yardstick(self, label: int) -> float:
         gaps = (_squared_gap(self._pools[label], each) for other, each in self._pools.items() if other != label)
         return math.sqrt(max(0, min(gaps, default=0)))
+
+
+class JudgesOfQuantities:
+    def __init__(self, judges: Sequence[tuple[int, Sequence[Half]]]) -> None:
+        """Each has its weight, and both halves."""
+        weights = [weight for weight, _ in judges]
+        targets = np.array([[half.target for half in halves] for _, halves in judges])
+        low, high = np.average([[half.mean.features for half in halves] for _, halves in judges], 0, weights)
+        self._targets, self._range = np.average(targets, 0, weights), (targets.min(), targets.max())
+        self._slope = (high - low) / (np.ptp(self._targets) or math.inf)
+        self._judges = Judges((np.full(2, weight, np.float64), self._moved(halves)) for weight, halves in judges)
+
+    def at_risk(self, halves: Sequence[Half], lone: float) -> float:
+        """The halves may differ in size, so the less alike stands for both."""
+        return max(self._judges.at_risk(self._moved(halves), rows, rows, lone) for rows in np.eye(2))
+
+    def _moved(self, halves: Sequence[Half]) -> dict[int, Mean]:
+        moved = {}
+        for label, (mean, target) in enumerate(halves):
+            beyond = np.linalg.norm(self._slope) * (target - np.clip(target, *self._range))
+            features = mean.features - self._slope * (target - self._targets[label])
+            moved[label] = Mean(np.append(features, beyond), mean.noise)
+        return moved
 
 
 def _pooled(parts: list[tuple[float, Mean]], variety: float) -> Mean:

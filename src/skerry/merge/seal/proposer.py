@@ -21,7 +21,7 @@ from skerry.formats.align import Candidate, Outcome
 from skerry.formats.manifest import SEAL_SLOT, Record, Seal, total_weight
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest, summed_sites
-from skerry.merge.seal.value import Findings
+from skerry.merge.seal.value import MISSED, Findings
 from skerry.merge.seal.verdict import UNHEARD, UNSCORED
 from skerry.waiting import now
 
@@ -121,7 +121,7 @@ class Proposer:
         outcome = outcomes[0] if outcomes else Outcome(cut_short=FORGOTTEN)
         self._idle_s, self._judged, self._verdict, self._open = 0.0, 0, None, None
         trouble: str | None = None
-        is_unjudged = not rivals
+        is_unjudged, were_many_away = not rivals, False
         lost: Findings | None = None
         for candidates in (rivals, *([earlier] for earlier in outcome.candidates[1:])):
             winners: list[Findings] = []
@@ -135,6 +135,7 @@ class Proposer:
                     winners.append(found)
                     continue
                 is_unjudged |= found.verdict.is_unjudged
+                were_many_away |= candidate in rivals and found.have_many_missed
                 if found.verdict.trouble == UNSCORED:
                     trouble = UNSCORED
                 else:
@@ -144,6 +145,8 @@ class Proposer:
                 last = lasts.get(best.candidate) if best.candidate else None
                 return self._seal(best, last or outcome, None if last else trouble)
         seal = self._seal(lost or await self._judge(None) or self._findings(None, Assessment()), outcome, trouble)
+        if were_many_away:  # so the average has not met the rival that the whole fleet would have made
+            seal, is_unjudged = replace(seal, cut_short=seal.cut_short or MISSED), True
         is_kept = rivals and (is_unjudged or trouble not in (None, UNHEARD))
         return replace(seal, refused=rivals[0] if is_kept else None, is_unjudged=is_unjudged)
 
@@ -169,7 +172,7 @@ class Proposer:
             most_chunks, most_weight = max(most_chunks, state.chunks), max(most_weight, found.weight)
             is_hurried = self._is_hurried(state.pending)
             may_turn = bool(candidate and (not is_held or (verdict.is_open and found.missing)))
-            early_s = self._time_left_s() if may_turn and not self._is_hurried(0) else 0.0
+            early_s = self._time_left_s() if may_turn else 0.0
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
             has_all = found.weight + found.declined >= self._total_weight and not state.pending
@@ -206,18 +209,17 @@ class Proposer:
             self.missing = found.missing if is_held else []
             await (self._await_news(began + hold_s) if early_s > 0 else asyncio.sleep(began + hold_s - now()))
             stalled_s += hold_s
-            seldom_s = min(early_s - hold_s, (now() - first_at) / 8)  # so that a long wait takes few bytes
-            hold_s = min(
-                HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8, seldom_s * (not self._is_hurried(0)))
-            )
-            if early_s > 0 and (left_s := self._time_left_s()) > 0:  # so that the last round begins at the deadline
+            left_s = self._time_left_s() if early_s > 0 else 0.0
+            seldom_s = min(left_s, (now() - first_at) / 8)  # so that a long wait takes few bytes
+            hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8, seldom_s))
+            if left_s > 0:  # so that the last round begins at the deadline
                 hold_s = min(hold_s, max(left_s, context.patience_s / 2))
 
     async def _await_news(self, until_at: float) -> None:
         """Such as an order to finish, or a missing site that is back."""
         peers = self._context.peers
         down = [site for site in self.missing if not peers.is_up(site)]
-        while now() < until_at and not (self._is_hurried(0) or any(map(peers.is_up, down))):
+        while now() < until_at and self._time_left_s() > 0 and not any(map(peers.is_up, down)):
             await asyncio.sleep(min(until_at - now(), self._context.patience_s))
 
     async def _ask_for_scores(self, request: Assess, shift: int) -> dict[int, Assessment]:

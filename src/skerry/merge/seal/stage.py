@@ -204,9 +204,9 @@ class Sealing:
             context.peers.probe_again()
 
     def _time_left_s(self) -> float:
-        """Until the deadline. An order that has ended training early asks for the result now."""
-        plan, clock = self._context.plan, self._clock
-        return 0.0 if clock.cutoff_s < plan.cutoff_s else plan.duration_s - clock.elapsed_s()
+        """Until the deadline. Any order to finish asks for the result now."""
+        context = self._context
+        return 0.0 if context.peers.standing.has_order else context.plan.duration_s - self._clock.elapsed_s()
 
     def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
         """An order that came before the seal was to close aligning, and not to drop scores that are coming."""

@@ -41,7 +41,7 @@ class Findings(Hearing):
         scores, card = pooled_report(sums, plan.training, names), scorecard(sums, plan.training, names)
         return Seal(
             shipped,
-            cut_short or (MISSED if shipped and self._have_many_missed(shipped) else None),
+            cut_short or (MISSED if shipped and self.have_many_missed else None),
             passes,
             is_falling,
             replace(scores, is_gain_clear=self.verdict.is_clear) if scores and shipped else scores,
@@ -58,8 +58,11 @@ class Findings(Hearing):
         absent = tuple((site, weight) for site, weight in named if weight and site != "")
         return absent if absent or 0 in self._weights else None
 
-    def _have_many_missed(self, candidate: Candidate) -> bool:
+    @property
+    def have_many_missed(self) -> bool:
         """The passes go on without a minority, so they may all have been made and still be of less worth."""
+        if not ((candidate := self.candidate) and candidate.finishers):
+            return False
         members = {site for cell in candidate.cells for site in self._context.topology.cells[cell]}
         missing = sum(self._weights[site] for site in members.difference(candidate.finishers))
-        return bool(candidate.finishers) and missing > MOST_MISSING * sum(self._weights)
+        return missing > MOST_MISSING * sum(self._weights)

@@ -12,9 +12,10 @@ the others can show it. So the gain has to cover a bound, both for the absent si
 - Readings. Such a site may lose all that it has taught the fleet, but only if no judge is like it. If a few sites go
   missing at random, the chance of that is about LONE_SITES / judges. The more are away, the less random that is, so it
   is at least their share of the weight. For a whole region it is 1. It has taught no more than its own model got right.
-  If it has recorded where its rows of each class lie, `likeness` says how far the judges are like it.
+  If it has recorded where its rows lie, `likeness` says how far the judges are like it.
 - Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
   the absent hold more of that class than the judges, so a class that they alone have is lost in full.
+  As at the judges, a larger loss in balanced accuracy outweighs a small gain in accuracy.
 
 It must also cover the parent's classes that no judge has, whether their sites are down or retired or they did not
 occur. Each counts as one class among all, and loses what made rows of it lose.
@@ -33,6 +34,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from skerry.formats.class_means import decode_halves, decode_means
 from skerry.formats.class_shares import decode_shares
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
@@ -40,7 +42,7 @@ from skerry.formats.setbacks import CLASS_POINTS
 from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import LEARNED, Paired, Withheld
-from skerry.merge.seal.likeness import Judges
+from skerry.merge.seal.likeness import Judges, JudgesOfQuantities
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
@@ -57,6 +59,8 @@ LACKING = 0.25  # of a class's share of other rows, under which a few rows do no
 LONE_SITES = 4  # among no more, each may be alone in what it knows
 USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
 ROUNDED_AWAY = 0.25  # of its rows may have a flag down, where a site says that all have it up
+TAUGHT_ROWS = 100  # of a class. Of fewer, too few would judge to show its loss clearly
+PROMISED_POINTS = 2.0  # a smaller gain in accuracy is not worth a class
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
 SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
 _BALANCED = Metric.named("balanced_accuracy")
@@ -257,15 +261,24 @@ def _readings_margin(
 
 def _by_likeness(sums: Withheld, sites: Sequence[Standing], away: Sequence[bool], chances: Floats) -> Floats:
     """Where a site has recorded its means, they take the place of the chance that no judge is like it."""
-    known = [at for at, each in enumerate(sites) if away[at] and each.class_means and each.classes]
-    if not ((tally := sums.tally) and sums.class_rows and known):
+    known = [at for at, each in enumerate(sites) if away[at] and each.class_means]
+    if not ((tally := sums.tally) and known):
+        return chances
+    risks = chances.copy()
+    if tally.kind == "quantities":
+        scorers = (each for each in sites if each.has_scored and each.weight)
+        if halved := [(each.weight, halves) for each in scorers if (halves := decode_halves(each.class_means))]:
+            line = JudgesOfQuantities(halved)
+            risks[known] = [line.at_risk(decode_halves(sites[at].class_means), chances[at]) for at in known]
+        return risks
+    if not sums.class_rows:
         return chances
     mixes = np.array([decode_shares(each.classes, len(tally.sums[0])) for each in sites])
     if tally.kind == "flags":
         mixes = np.stack([(1 - mixes[:, 0]).clip(ROUNDED_AWAY), mixes[:, 0]], 1)
-    rows, risks = mixes * [[each.weight] for each in sites], chances.copy()
-    judges = Judges((rows[at], each.class_means) for at, each in enumerate(sites) if each.has_scored)
-    risks[known] = [judges.at_risk(sites[at].class_means, rows[at], rows.sum(0), chances[at]) for at in known]
+    rows, means = mixes * [[each.weight] for each in sites], [decode_means(each.class_means) for each in sites]
+    judges = Judges((rows[at], means[at]) for at, each in enumerate(sites) if each.has_scored)
+    risks[known] = [judges.at_risk(means[at], rows[at], rows.sum(0), chances[at]) for at in known]
     return risks
 
 
@@ -286,12 +299,16 @@ def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Stand
         return 0.0
     beyond = ((gone - there) / np.where(used, there + gone, 1)).clip(0) ** 2
     at_gone = gone * (rows * change - beyond) / (rows + 1)
-    is_even = sums.headline(chosen).name in (_BALANCED.name, "f1")
-    counts = (1 / (there + gone)[used] / used.sum()) if is_even else np.full(used.sum(), 1 / (there + gone).sum())
-    judges, absent = (100 * float(counts @ each[used]) for each in (there * change, at_gone))
+    evenly, name = 100 / np.where(used, there + gone, np.inf) / used.sum(), sums.headline(chosen).name
+    counts = evenly if name in (_BALANCED.name, "f1") else 100 * used / (there + gone).sum()
+    judges, absent = (float(counts @ each) for each in (there * change, at_gone))
     if average.kind == "flags":  # fewer false alarms are a gain too
         judges = max(judges, 2 * sums.lead_over(sums.average, _BALANCED).total * there.sum() / (there + gone).sum())
-    return max(0.0, judges) + absent + SLIGHT_POINTS
+    total, are_theirs = max(0.0, judges) + absent, gone > there.clip(TAUGHT_ROWS)
+    if not chosen and name == "accuracy" and total < PROMISED_POINTS:
+        rare = max(0.0, float(evenly @ (there * change))) + float(evenly @ (at_gone * are_theirs))
+        total = rare if rare < -abs(total) else total
+    return total + SLIGHT_POINTS
 
 
 def _parents_margin(
