@@ -8,10 +8,12 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.data.batches import as_data
 from skerry.learning.coding import decode
 from skerry.learning.gossip.mixer import Greeting
 from skerry.learning.statistics import panel
 from skerry.learning.statistics.panel import Profile
+from skerry.ops.readings import profile_of
 from skerry.tasks.conversion import convert, readings_of, scalers_of
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
@@ -534,3 +536,14 @@ def test_a_lone_quiet_target_excludes_no_site_whose_integer_input_may_explain_it
 
     play(sites := fleet(*(swing(each, 3 * at >= 2 * len(kinds)) for at, each in enumerate(kinds))), range(14))
     assert sites[-1].mixer.may_contribute == is_sound == ("Check its unit" in str(sites[-1].mixer.scales.notes()))
+
+
+def test_doctor_sees_those_integers_too():
+    def rows(kind):
+        swings = torch.randn(200, 1) * (1 if kind else 800)
+        parts = torch.randn(400, 2), torch.full([400], kind), torch.cat([swings, -swings]) + (-0.1 if kind else 80)
+        return as_data(torch.utils.data.TensorDataset(*parts), "its rows")
+
+    torch.manual_seed(0)
+    (judges := panel.Panel()).add(profiles := [profile_of(site, rows(site // 3))[1] for site in range(4)])
+    assert not judges.far_column(profiles[-1]) and judges.dwarfed_column(profiles[-1])

@@ -11,7 +11,7 @@ from skerry.daemon.checkpoints import Checkpoints
 from skerry.data.batches import Data, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, summed_up
+from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, packed_codes, summed_up
 from skerry.tasks.loading import FleetInfo, Task
 from skerry.tasks.scaling.readings import Readings
 from skerry.trainer.proof import sampled
@@ -32,7 +32,9 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> None:
     readings, own = profile_of(bundle.index, data)
     if len(own.parts) > 2:  # a tensor that nothing reads, such as timestamps, excludes no site
         unused = task.targets.unused(next(shuffled(data, 2, [0])))
-        own = Profile(own.site, 1, {part: each for part, each in own.parts.items() if int(part) not in unused})
+        own = Profile(
+            own.site, 1, {part: each for part, each in own.parts.items() if int(part) not in unused}, codes=own.codes
+        )
     panel = Panel()
     panel.add([own, *(profile_of(index, rows)[1] for index, rows in _others(bundle, task))])
     with suppress(BadInput):
@@ -47,7 +49,7 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> None:
 def profile_of(site: int, data: Data) -> tuple[Readings, Profile]:
     readings = Readings(sampled(data))
     parts, far = summed_up({str(at): (each.measures, each.measures.usual) for at, each in readings.columns.items()})
-    return readings, Profile(site, 1, parts, far=far)
+    return readings, Profile(site, 1, parts, far=far, codes=packed_codes(readings))
 
 
 def _others(bundle: Bundle, task: Task) -> Iterator[tuple[int, Data]]:

@@ -11,19 +11,25 @@ import torch
 
 from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Rows, labels_of
+from skerry.data.devices import device_of, tolerated
 from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import Kind
+from skerry.learning.statistics.latecomers import layers_readings, suit
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.storage.records import Record
 from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
 from skerry.tasks.counting import share_that_counts
+from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.targets import FarTargets, Targets
 from skerry.tasks.undo import random_state_kept
+from skerry.tensors.scales import Scales
 from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.private_model import private_model
 from skerry.trainer.proof import is_better_unscaled, most_batches, trial_s
 from skerry.trainer.trainee import Trainee
 
@@ -38,6 +44,7 @@ class Intake:
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
         self._is_loop = True
+        self._met: dict[str, Moments] = {}  # see `suits`
         trainee.size.used_share = partial(share_that_counts, model=trainee.model, own_loss=loss) if loss else None
         trainee.shocks.has_met_far = lambda: self._is_loop and readings_of(trainee.model).is_far
 
@@ -91,6 +98,18 @@ class Intake:
         deque(islice(batches, UNJUDGED_BATCHES), maxlen=0)
         readings_of(self._trainee.model).measuring = False
 
+    def suits(self, batches: Iterator[Any], scales: Scales) -> bool:
+        """For a site that no peer has judged, or that has lost the verdict with its disk."""
+        with tolerated(), random_state_kept():
+            if not self._met and (
+                model := private_model(self._bundle, task := site_task(self._bundle), self._trainee.model)
+            ):
+                sample = [each for each in islice(batches, LEAST_BATCHES) if not isinstance(each, Exception)]
+                sample = sample if self._is_loop else [batch for _, batch in sample if batch is not None]
+                model.to(device_of(self._trainee.model))
+                self._met = layers_readings(model, self._objective_of(task, model, sample).loss, sample)
+        return suit(self._met, scales)
+
     def _count_classes(self, rows: Any) -> None:
         """A loop has no objective, but its vote says the same, also after a restart."""
         vote = self._trainee.mixer.scales.own.flags
@@ -136,6 +155,14 @@ class Intake:
                 if isinstance(scaler, OutputScaler):
                     scaler.trained_batches = 0  # so that it watches the new loss
 
+    def _objective_of(self, task: Task, model: torch.nn.Module, sample: list[Any]) -> Objective:
+        if not self._is_loop:
+            return self._objective
+        with suppress(Exception):
+            rows = Rows(*map(torch.cat, zip(*sample, strict=True)))
+            return Objective.of(self._loss or task.loss, model, rows, task.kind)
+        return Objective(None, self._loss or task.loss)
+
     def _check_loop(self, sample: list[Any]) -> None:
         """A loop may standardise its batches itself, and then its model meets no raw readings."""
         labels = labels_of(sample[0])
@@ -144,10 +171,7 @@ class Intake:
             return
         with random_state_kept():
             plan, task = self._bundle.plan, site_task(self._bundle)
-            model, objective = build_model(self._bundle, task), Objective(None, self._loss or task.loss)
-            with suppress(Exception):
-                rows = Rows(*map(torch.cat, zip(*sample, strict=True)))
-                objective = Objective.of(objective.own_loss, model, rows, task.kind)
+            objective = self._objective_of(task, model := build_model(self._bundle, task), sample)
         is_in_doubt = plan.training.standardize and is_scaled(self._trainee.model)
         try:
             unscaled = is_in_doubt and is_better_unscaled(

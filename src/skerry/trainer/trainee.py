@@ -30,6 +30,7 @@ from skerry.tasks.conversion import scalers_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state, set_random_state
+from skerry.tensors.scales import Scales
 from skerry.tensors.state import State
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
@@ -89,6 +90,7 @@ class Trainee:
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.own_scores: Callable[[], OwnScores | None] = lambda: None
+        self.suits: Callable[[Scales], bool] = lambda _: False  # whether its readings do
         self.is_barred: bool | None = None  # as in its status
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None

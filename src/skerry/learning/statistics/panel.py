@@ -19,6 +19,7 @@ from msgspec.msgpack import encode
 from skerry.learning.coding import BadTurn
 from skerry.tasks.scaling.meter import Measures
 from skerry.tasks.scaling.moments import SPARSE_VARIANCE, Moments
+from skerry.tasks.scaling.readings import Readings
 from skerry.tensors.masks import Flags
 from skerry.tensors.scales import Floats, is_identity
 
@@ -87,6 +88,12 @@ def packed(moments: Moments) -> bytes:
     if is_tame and np.count_nonzero(moments.spread) > MANY_COLUMNS:
         return b""
     return _floats([moments.mean, moments.spread])
+
+
+def packed_codes(readings: Readings) -> bytes:
+    """Only a lone target is judged by them."""
+    target = readings.columns.get(-1)
+    return packed(readings.codes) if target and target.size == 1 and readings.codes.mass.any() else b""
 
 
 class _Usual(NamedTuple):

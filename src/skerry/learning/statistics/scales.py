@@ -24,7 +24,7 @@ from skerry.learning.statistics.panel import (
     Panel,
     Profile,
     far_reason,
-    packed,
+    packed_codes,
     pooled,
     summed_up,
 )
@@ -290,9 +290,7 @@ class FleetScales:
         sample = blake3(b"".join(each.mean.tobytes() for _, each in measured.values())).digest(4)
         site, (parts, far) = own.site if own.site >= 0 else int.from_bytes(sample), summed_up(measured)
         self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE, far=far)
-        target = self._readings.columns.get(-1)
-        if target and target.size == 1 and self._readings.codes.mass.any():  # nothing else is judged by its codes
-            self.own = replace(self.own, codes=packed(self._readings.codes))
+        self.own = replace(self.own, codes=packed_codes(self._readings))
         self._is_announced, self._quiet = False, 0
         self._panel.add([self.own])
         self._obey()

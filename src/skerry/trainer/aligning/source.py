@@ -11,6 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention import keeper
+from skerry.learning.statistics.scales import UNJUDGED
 from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
@@ -98,8 +99,9 @@ class GradientSource:
 
     def gradients(self, *, loop_is_running: bool) -> Gradients | None:
         bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
-        if trainee.refusal:
+        if trainee.may_show_a_row or trainee.refusal not in (None, UNJUDGED):
             return None
+        trainee.suits = partial(self._intake.suits, self._batches)
         if self._watch.constraints.bounds.found:
             reporter.problem = "it takes no part in aligning: training constrains its weights, and has no `project`"
             return None
