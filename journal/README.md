@@ -620,3 +620,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The seal gave up a dead site's class for the same accuracy](bug-class-given-up-for-nothing.md)
 - [An average that beat only a minority's passes passed `verify`](bug-average-beats-a-minority.md)
 - [`finish` did not end the seal's wait, and a second copy's dropped the passes](bug-late-finish-is-not-an-order.md)
+- [A disk lost just before the cutoff barred a sound site from aligning](bug-lost-verdict-bars-a-site.md)
