@@ -33,3 +33,7 @@ def test_the_wait_for_a_light_site_goes_by_its_rows_of_a_class_that_no_other_has
 def test_ordinary_weather_takes_a_large_skewed_fleet_only_spare_time(share, expected_s):
     counts = np.random.default_rng(0).dirichlet(np.full(16, 0.05), 600)
     assert wait_s(counts, range(round(600 * share))) == expected_s
+
+
+def test_most_of_the_weight_is_awaited_until_the_deadline():
+    assert wait_s(np.ones((8, 5)), range(5)) == LEFT_S

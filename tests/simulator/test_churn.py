@@ -54,10 +54,7 @@ def test_all_sites_make_their_passes_though_one_leaves_in_most_of_them(sites, ce
         assert duration_s(fleet) < 4 * fleet.plan.align.expected_s
 
 
-HAS_SENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a root that has sent costs two passes a slice")
-
-
-@pytest.mark.parametrize("may_send", [False, pytest.param(True, marks=HAS_SENT)])
+@pytest.mark.parametrize("may_send", [False, True])
 def test_under_churn_a_root_that_leaves_costs_its_slice_and_no_timeout(monkeypatch, may_send):
     leave_no_spare_time(monkeypatch)
     with aligning(12, **FAR) as (fleet, trouble):

@@ -285,10 +285,33 @@ def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step
         assert len(fleet.events("visit_stepped")) == 6
 
 
-@pytest.mark.xfail(strict=True, reason="churn makes each visit three times as long as planned, and time runs out")
+def test_an_owner_that_pauses_briefly_is_not_replaced():
+    with fleet_of(True, 2, parts=1, spare_models=3) as (fleet, trouble):
+        make_passes(fleet, 4)
+        fleet.run_for(15)
+        owner = next(event.site for event in reversed(fleet.events("visit")) if event.fields["owned"])
+        fleet.timeline.after(12, trouble.pause(owner))
+        make_passes(fleet, 6)
+        assert len(fleet.events("visit_followed")) == 6
+
+
+def test_a_long_outage_of_all_sites_loses_no_step():
+    with fleet_of(True, 3, parts=1, spare_models=3) as (fleet, trouble):
+        make_passes(fleet, 6)
+        fleet.run_for(15)
+        fleet.timeline.after(1200, healing.FAULTS["offline"](trouble, range(12)))
+        fleet.run_for(1000)
+        order(fleet)
+        assert shipped(fleet) >= 6
+
+
 def test_churn_leaves_a_short_run_most_of_its_whole_passes():
     assert not weather.run_seed(94000022, whole=True)[0].broken
 
 
 def test_a_cell_that_is_skipped_and_comes_back_costs_no_sketched_passes():
     assert not healing.run_seed(110)[0].broken
+
+
+def test_a_disk_that_was_full_in_a_handover_does_not_make_the_sites_link_slow():
+    assert not healing.run_seed(33000423)[0].broken

@@ -116,10 +116,20 @@ def test_a_site_whose_trainer_takes_no_part_is_not_waited_for(monkeypatch, own_c
         assert fleet.now_s - fleet.events("aligning")[0].time_s < 2 * fleet.plan.align.expected_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it says at each roll call that it is ready")
 def test_whole_passes_wait_for_a_heavy_site_whose_batches_fail_for_a_while():
     with fleet_of(True, 2) as (fleet, trouble):
         make_passes(fleet, 2)
         fleet.timeline.after(401, trouble.upset_trainers([heaviest(fleet)], "bad batches"))
         fleet.run_for(400)
-        assert fleet.annals.most_passes <= 7
+        assert fleet.annals.most_passes <= 7 and HELD in waits(fleet)
+        fleet.run_for(300)
+        assert HELD not in waits(fleet)
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+def test_a_slow_link_with_a_class_of_its_own_is_in_every_sketched_pass(own_classes):
+    with fleet_of(False, 1) as (fleet, trouble):
+        make_passes(fleet, 4)
+        trouble.slow_down(1, 0.3)
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+        assert fleet.annals.passes_of(1) >= fleet.annals.most_passes - 1

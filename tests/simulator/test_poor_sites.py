@@ -1,6 +1,7 @@
 """A site with a smaller budget takes part until the last passes."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from msgspec.structs import replace as with_fields
@@ -55,7 +56,6 @@ def test_a_poor_site_sends_short_gradients_in_nearly_all_whole_passes(monkeypatc
         assert len(poor) >= 0.9 * len(usual) and poor[-1] >= usual[-2] and min(sizes) < 0.7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too many to count as slow, and too few to end the turn")
 def test_a_third_of_the_sites_that_faults_have_made_poor_finish_the_sketched_passes():
     with simulate(replace(SMALL, poor_sites=0).plan(), 1) as fleet:
         for machine in fleet.machines[:2]:
@@ -64,3 +64,28 @@ def test_a_third_of_the_sites_that_faults_have_made_poor_finish_the_sketched_pas
             machine.incarnation.ask(lambda site, lost=lost_bytes: site.account.record(lost, Purpose.UPKEEP))
         run_to(fleet, "aligned", 2)
         assert 0 in fleet.machines[2].incarnation.site.align.batons.current.handover.model.finishers
+
+
+@pytest.mark.parametrize(
+    ("shares", "has_slow_link"),
+    [([0.4], True), ([0.4, 0.4], True), ([0.25, 0.8, 0.8], False), ([0.3, 0.3, 0.3, 0.8, 0.8], False)],
+    ids=["beside a slow link", "a third beside a slow link", "in a shortened turn", "half in a shortened turn"],
+)
+def test_all_poor_sites_finish_the_sketched_passes(shares, has_slow_link):
+    with simulate(replace(SMALL, poor_sites=0).plan(), 1) as fleet:
+
+        def impoverish(_, event):
+            if event.name == "averaged" and event.site < len(shares):
+                incarnation = fleet.machines[event.site].incarnation
+                kept_bytes = int(shares[event.site] * fleet.plan.align.allowance_bytes)
+                fleet.timeline.after(0.001, incarnation.ask, partial(lose_all_but, kept_bytes))
+
+        fleet.watchers.append(impoverish)
+        run_to(fleet, "manifest")
+        fleet.machines[5].incarnation.site.peers.is_own_link_slow = lambda: has_slow_link
+        run_to(fleet, "aligned", 5)
+        assert len(fleet.machines[5].incarnation.site.align.batons.current.handover.model.finishers) == 6
+
+
+def lose_all_but(kept_bytes, site):
+    site.account.record(site.account.ledger.align_room - kept_bytes, Purpose.UPKEEP)

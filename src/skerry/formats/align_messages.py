@@ -116,6 +116,7 @@ class Addend(Message, frozen=True, tag=20):
     gone: Sites = ()  # children that were left out of a brisk pass; or awaited sites whose trainers take no part
     lacks: dict[Count, Count] = {}  # in its count: for each slice, how many sites lack the total
     untended: Count = 0  # in a roll call, how many would be ready but for a trainer that is gone or failing
+    saving: Sites = ()  # that have become short of bytes, or are so no longer
 
 
 class PollTotal(Message, frozen=True, tag=21):
@@ -143,6 +144,7 @@ class Total(Message, frozen=True):
     unsettles: bool = False  # its missing sites count towards churn, unlike those that 0.7.0 or earlier logged
     lacks_trainers: bool = False  # a roll call found none that is ready or coming
     awaited: Sites = ()  # the passes are held for these
+    saving: Sites = ()
 
 
 class AlignReply(Message, frozen=True):

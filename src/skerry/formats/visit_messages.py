@@ -42,6 +42,9 @@ class Course(Message, frozen=True):
     away: bytes = b""  # at the last two,
     excused: bytes = b""  # and since it was waited for in vain
     held_s: float = 0.0  # for which the baton has waited for them
+    untaught: tuple[
+        tuple[float, float], ...
+    ] = ()  # rising shares of the classes that are theirs, and from what progress
 
 
 class Baton(Message, frozen=True):
@@ -94,6 +97,7 @@ class Presence(Message, frozen=True):
     best_bytes_s: Count = 0  # the rate of its quickest download lately, if it has had any
     can_write: bool = False  # the result
     has_refused: bool = False  # to do so, since the weights are not finite
+    has_failed: bool = False  # its trainer gave no gradient when it was last asked
 
 
 class Probe(Message, frozen=True, tag=52):
@@ -131,7 +135,7 @@ class Wanted(IntEnum):
     STEPPED = 10  # nothing, once the peer's steps of these parts are over
     VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
     STATE_OF_VIEW = 12  # those views, as states
-    READY = 13  # nothing, if the peer's trainer is at work
+    READY = 13  # nothing, if the peer's trainer is at work, and its batches no longer fail
 
 
 class Fetch(Message, frozen=True, tag=54):

@@ -2,7 +2,7 @@
 
 Passes unlearn what only the absent know, and spend the bytes that would teach it again. Nobody can tell an outage from
 a death, so they are put off for as long as they would still end in their time. A wrong guess costs only that time.
-Most of the weight, or a class that would be lost, is worth a run that is a few minutes late. If that class is common,
+A class that would be lost is worth a run that is a few minutes late. For a common one, or for most of the weight,
 the fleet waits until the deadline, and makes the passes afterwards.
 """
 
@@ -46,14 +46,19 @@ class Stakes:
     ) -> float:
         """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
         classes, rows = self._shares(away, SOLE_SHARE)
-        if max(classes, rows) > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights):
-            return max(0.0, self.least_s - held_s, left_s if rows > OWN_CLASSES else spare_s)
+        is_vital = rows > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights)
+        if is_vital or classes > OWN_CLASSES:
+            return max(0.0, self.least_s - held_s, left_s if is_vital else spare_s)
         is_sample = among and len(away) >= REGION_SITES
         is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
         return max(0.0, spare_s) if is_much or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
         return max(self._shares(sites, OWN_SHARE)) > OWN_CLASSES
+
+    def own_share(self, sites: Collection[int]) -> float:
+        """Of all classes, unless they are too few to matter."""
+        return self._shares(sites, OWN_SHARE)[0] * self.has_own_classes(sites)
 
     def _shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
         """Of all classes and of all rows: the classes of which these sites have more than that share."""

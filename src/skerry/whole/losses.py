@@ -21,6 +21,9 @@ class Loss(NamedTuple):
     def mean(self) -> float:
         return self.sum / self.rows
 
+    def within(self, most_mean: float) -> Self:
+        return self._replace(sum=math.copysign(min(abs(self.sum), most_mean * self.rows), self.sum))
+
 
 class Losses(NamedTuple):
     """Fading sums of two losses. Both count by the rows of a member's first, so that what sets sites apart cancels."""
@@ -49,3 +52,10 @@ def bounded_means(pairs: Mapping[int, tuple[Loss, Loss]]) -> dict[int, tuple[flo
     most = WILDEST * median(sizes.values() or [0])
     scales = {site: most / size if size > most else 1.0 for site, size in sizes.items()}
     return {site: (scales[site] * a, scales[site] * b) for site, (a, b) in means.items()}
+
+
+def each_bounded(pairs: Mapping[int, tuple[Loss, Loss]]) -> dict[int, tuple[Loss, Loss]]:
+    """By its own median, for losses so far apart that a bound on their sum would hold only the larger."""
+    sound = {site: pair for site, pair in pairs.items() if all(each.is_sound for each in pair)}
+    most_a, most_b = (WILDEST * median([abs(pair[at].mean) for pair in sound.values()] or [0]) for at in (0, 1))
+    return {site: (a.within(most_a), b.within(most_b)) for site, (a, b) in sound.items()}

@@ -17,7 +17,7 @@ from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
 from skerry.whole.harm import Harm
 from skerry.whole.losses import Loss as Loss
-from skerry.whole.losses import Losses
+from skerry.whole.losses import Losses, each_bounded
 from skerry.whole.pace import EARLY, Attempt, are_unlike, decay_for
 from skerry.whole.steps import Pace
 
@@ -73,6 +73,7 @@ class Steering(Struct, frozen=True, array_like=True):
     by_heart: Harm = Harm()  # withheld rows, against trained ones
     seen: bytes = b""  # each site's last visit, in two bytes, while a retreat may come
     away: int = 0  # the most visits that lay between two of any site's, less those that have followed since
+    furthest: float = 0.0  # progress. Only the rate goes back with the schedule
 
     @property
     def sites(self) -> int:
@@ -104,6 +105,7 @@ def steer(
 
     A member that is left out has no share and no say.
     """
+    scheduled, progress = progress, max(progress, last.furthest)
     readings = {member: each for member, each in sorted(readings.items()) if _is_sound(member, each)}
     found = left_out({member: each.fit for member, each in readings.items()}, progress)
     readings = {member: each for member, each in readings.items() if member not in found}
@@ -117,7 +119,7 @@ def steer(
         visits=last.visits + 1,
         early=_bitmap(early),
         leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
-        gain=last.gain.plus(kept, {member: (each.withheld, each.average) for member, each in readings.items()}),
+        gain=last.gain.plus(kept, each_bounded({at: (each.withheld, each.average) for at, each in readings.items()})),
         overfit=last.overfit.plus(kept, {member: (each.withheld, each.trained) for member, each in typical.items()}),
     )
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
@@ -125,11 +127,12 @@ def steer(
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
     shares = _shares(now, readings)
     now = _tried(settings.pace, _attended(now, [*readings, *found], progress), readings, shares, progress)
+    now = replace(now, furthest=progress, attempt=replace(now.attempt, start=min(now.attempt.start, scheduled)))
     fresh = (now.sites - last.sites) / max(1, now.sites)
     evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
     decay = evenness * decay_for(settings.pace, None if is_unlike else now.overfit)
     decay = settings.pace.balanced_decay if now.is_redrawn else decay
-    pace = now.attempt.pace(settings.pace, decay, progress, share)
+    pace = now.attempt.pace(settings.pace, decay, scheduled, share)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,

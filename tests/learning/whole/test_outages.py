@@ -87,6 +87,11 @@ def test_the_passes_wait_for_sites_that_are_away_for_most_of_their_time(figures)
     assert figures("whole.away=0.25 whole.away_from=0.1 whole.away_for=0.85")["accuracy"] > figures()["accuracy"] - 2
 
 
+def test_sites_that_return_after_the_wait_with_a_quarter_of_the_passes_left_cost_under_two_points(figures):
+    found = figures(away(2, 0.1, 0.75))
+    assert found["accuracy"] > figures()["accuracy"] - 2 and not found["retreats"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="away until the deadline, they are taken for dead")
 def test_sites_that_return_only_for_the_last_passes_cost_under_two_points(figures):
     assert figures(away(2, 0.1, 0.95))["accuracy"] > figures()["accuracy"] - 2

@@ -10,7 +10,6 @@ def figures(line=""):
     return {name: value for name, value in run(trial_of(next(grid(f"{FLEET} {line}")))).items() if name != "s"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its busiest site takes 0.015 models of a latecomer's")
 def test_whole_passes_learn_on_most_of_their_bytes_whatever_the_number_of_workers():
     found = figures()
     assert found["candidate"] == 0 and found["accuracy"] > found["plain_accuracy"] + 35

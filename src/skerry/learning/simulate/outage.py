@@ -16,10 +16,11 @@ class Outage:
         weights = {site: each.weight for site, each in records.items()}
         self.stakes = Stakes(setup.align, weights, {site: each.classes for site, each in records.items()})
         self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
+        self._is_over = False  # for good, though the progress may go back
 
     def away(self, progress: float) -> set[int]:
-        is_back = progress >= self._settings.away_until and self._left_s(progress) < 1e-6
-        return set() if is_back or progress < self._settings.away_from else self._sites
+        self._is_over |= progress >= self._settings.away_until and self._left_s(progress) < 1e-6
+        return set() if self._is_over or progress < self._settings.away_from else self._sites
 
     def wait(self, progress: float, most_s: float) -> tuple[float, set[int]]:
         """Returns how long it took, and who is back."""

@@ -248,9 +248,17 @@ class Attendance:
     def awaited(self, whole: Addend, so_far_s: float) -> frozenset[int]:
         """For whom the passes are held after this round. A root that lacks the average leaves that to the next."""
         log, part = self._log, self._part
-        lacking = log.lacking(whole.adders).difference(whole.leaving, whole.gone * log.end.is_roll_call)
+        lacking = log.lacking(whole.adders) | self._joining().difference(whole.adders)
+        lacking = lacking.difference(whole.leaving, whole.gone * log.end.is_roll_call)
         is_worth = part.hold_s(lacking, so_far_s, log.lit) if part.has_average else log.end.is_roll_call
         return lacking if is_worth else frozenset()
+
+    def _joining(self) -> frozenset[int]:
+        """Members of dark cells, once one is back in the closing, which might end before they have caught up."""
+        end, dark = self._log.end, self._log.positions[0].absent
+        if end.is_roll_call or dark <= end.absent:
+            return frozenset()
+        return frozenset(filter(self._context.peers.is_up, dark - end.shapers - end.excused - end.spent))
 
     async def _hold(self) -> None:
         """Until it is worth asking again. A site that has returned needs a few roll calls to catch up."""
@@ -283,17 +291,20 @@ class Attendance:
     def _own(self, name: SliceName, *, is_ready: bool) -> Addend:
         me, end, left = (self._context.me,), self._log.end, self._left()
         is_short = left < self._turn.passes - end.tries
+        is_needed = me[0] in end.saving and me[0] not in end.slow  # for a majority, so it outvotes the others
+        votes = is_short * (len(self._log.lit) ** 2 if is_needed else 1)
         is_leaving = me[0] not in end.spent and not self._can_pay(self.pacing.relaying_bytes)
         return Addend(
             name,
             b"",
             adders=me if is_ready else (),
             idle=() if is_ready else me,
-            short=int(is_short),
-            left=left * is_short,
+            short=votes,
+            left=left * votes,
             leaving=me if is_leaving else (),
             back=me if self._asks_to_return() else (),
-            slow=me if (me[0] in end.slow) != self._is_slow() else (),
+            slow=me if (me[0] in end.slow_links) != self._is_slow() else (),
+            saving=me if (me[0] in end.saving) != self._is_saving() else (),
             links=self._changed_links(),
         )
 
@@ -339,15 +350,19 @@ class Attendance:
         peers, end = self._context.peers, self._log.end
         is_past = end.had_many_slow and self._part.has_average
         was_slow = peers.standing.slow and not peers.standing.late and not is_past
-        is_late = (self.fetched_slowly and not end.is_churning) or (self.is_fetching and not end.is_roll_call)
-        return is_late or was_slow or peers.is_own_link_slow() or self._is_saving()
+        is_slow = (self.fetched_slowly and not end.is_churning) or was_slow or peers.is_own_link_slow()
+        return (self.is_fetching and not end.is_roll_call) or (is_slow and not self._is_worth_the_wait())
+
+    def _is_worth_the_wait(self) -> bool:
+        """Its classes would be unlearned, so the passes go at its pace for as long as they would be held for it."""
+        me = [self._context.me]
+        return self._part.holding.stakes.has_own_classes(me) and self._part.hold_s(me) > 0
 
     def _is_saving(self) -> bool:
         """Until it can pay for all the rest, since passes after its last would unlearn what only it knows."""
         end, affordable = self._log.end, self._affordable()
-        owed = self._owed_passes - end.tries
-        enough = owed if self._context.me in end.slow else min(POOR_SHARE * owed, owed - POOR_PASSES)
-        return affordable < enough and not end.had_many_slow
+        owed = (self._owed_passes - end.tries) * (end.length - end.tries) / max(1, self._turn.passes - end.tries)
+        return affordable < (owed if self._context.me in end.saving else min(POOR_SHARE * owed, owed - POOR_PASSES))
 
     def _asks_to_return(self) -> bool:
         """A site that keeps dropping out stays away for longer each time, unless others do so too."""

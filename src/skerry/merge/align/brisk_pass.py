@@ -3,7 +3,7 @@
 Every slice has its own root, so among many slices some root leaves in nearly every pass. To replace it, the whole turn
 would have to send again, and more would leave meanwhile. So here nobody is replaced. A relay leaves out the children
 that have gone, and a slice whose root has gone is *void*: it stands still for this pass, and its gradients stay in the
-members' remainders for the next.
+members' remainders for the next. Its root counts as absent until it asks to return.
 
 Members must agree on which slices those are. So one more sum follows, the *count*, in which each says which totals it
 lacks. It is the only one that needs a majority and may need a substitute, and it waits for no more than that majority.
@@ -131,6 +131,7 @@ class BriskPass:
         """The last name and tree are the count's. `void` stands for a void slice in the log."""
         self._names, self._round, self._lookout, self._void = names, round, lookout, void
         self._slices = [BriskSum(name, tree, round) for name, tree in zip(names[:-1], trees, strict=False)]
+        self._roots = [tree.root for tree in trees]
         self._count = Count(
             names[-1],
             trees[-1],
@@ -155,7 +156,7 @@ class BriskPass:
             for task in (*summing, watching):
                 task.cancel()
         totals = [None if slice in void else each.total for slice, each in enumerate(self._slices)]
-        return [total or self._void for total in totals]
+        return [total or replace(self._void, missing=(root,)) for total, root in zip(totals, self._roots, strict=False)]
 
     async def _report(self, summing: list[asyncio.Task[Total | None]], longest_s: float) -> None:
         lookout, me, began, half_at = self._lookout, self._round.context.me, now(), math.inf

@@ -32,7 +32,7 @@ LOGS_PREFIX = "align"
 LINEAGE_BYTES = 8
 LAST_PASSES, MISSED_PASSES = 16, 3
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
-SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
+SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but save their bytes
 MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
 UNREST_KEPT, CHURN = 63 / 64, 2.5  # from one round to the next, and the unrest that no single fault explains
 FEW_SHARE = 0.1
@@ -47,8 +47,11 @@ class Position:
 
     lineage: bytes = b""
     absent: frozenset[int] = frozenset()
-    slow: frozenset[int] = frozenset()
-    had_many_slow: bool = False  # too many to be spared
+    slow: frozenset[int] = frozenset()  # that relay nothing and seldom add, for one of the next two reasons
+    slow_links: frozenset[int] = frozenset()
+    saving: tuple[int, ...] = ()  # that are short of bytes, in the order in which they said so
+    had_many_slow: bool = False  # links: too many to be spared
+    length: int = 0  # the passes that the turn will have made, by the last round
     broken: frozenset[Link] = frozenset()
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
     adders: frozenset[int] = frozenset()  # to any slice of the last round
@@ -182,8 +185,11 @@ class Log:
         leavers = _leavers(totals, max(2, FEW_SHARE * len(lit)) if end.is_churning else math.inf)
         absent = _changed(end.absent, [each.back for each in totals], [leavers, *(each.leaving for each in totals)])
         toggled = {site for each in totals for site in each.slow}
-        slow = end.slow ^ toggled if toggled else end.slow
-        are_many_slow = len(slow & lit) > MOST_SLOW_SHARE * len(lit)
+        slow_links = end.slow_links ^ toggled if toggled else end.slow_links
+        if are_many_slow := len(slow_links & lit) > MOST_SLOW_SHARE * len(lit):
+            slow_links -= lit
+        toggled = {site for each in totals for site in each.saving}
+        saving = *(site for site in end.saving if site not in toggled), *sorted(toggled.difference(end.saving))
         kept = 1 if end.awaited else UNREST_KEPT
         links = {link for each in totals for link in each.links}
         changes = {each.toggled for each in totals}
@@ -195,7 +201,10 @@ class Log:
             leavers=leavers or end.leavers,
             unrest=kept * end.unrest + (any(each.unsettles for each in totals) and not leavers <= end.leavers),
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
-            slow=slow - lit if are_many_slow else slow,
+            slow=_spared(lit, saving, slow_links),
+            slow_links=slow_links,
+            saving=saving,
+            length=end.tries + min(total.left for total in totals),
             had_many_slow=end.had_many_slow or are_many_slow,
             broken=end.broken ^ links if links else end.broken,
             spent=_changed(end.spent, [], [each.leaving for each in totals]),
@@ -238,6 +247,14 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
     return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately)
 
 
+def _spared(lit: frozenset[int], saving: Sites, slow_links: frozenset[int]) -> frozenset[int]:
+    """A majority must be left. A slow link that is not spared costs only time, so those that save come first."""
+    if not saving:
+        return slow_links
+    wishing = dict.fromkeys([*saving, *sorted(slow_links)])
+    return frozenset(wishing).difference([site for site in wishing if site in lit][len(lit) - majority(len(lit)) :])
+
+
 def _leavers(totals: Sequence[Total], most: float) -> frozenset[int]:
     """A slice that alone misses more than `most` had a relay that was itself cut off for a moment."""
     counts = Counter(site for each in totals for site in each.missing)
@@ -252,7 +269,7 @@ def _changed(sites: frozenset[int], out: list[Sites], into: Sequence[Collection[
 
 def _encode(totals: list[Total]) -> bytes:
     """Without unused later fields, so that a copy of a round that an earlier release logged has the same lineage."""
-    later = ((each.awaited, each.lacks_trainers, each.unsettles, each.links, True) for each in totals)
+    later = ((each.saving, each.awaited, each.lacks_trainers, each.unsettles, each.links, True) for each in totals)
     unused = ([*map(bool, fields)].index(True) for fields in later)
     return msgspec.msgpack.encode(
         [msgspec.structs.astuple(each)[: -count or None] for each, count in zip(totals, unused, strict=True)]

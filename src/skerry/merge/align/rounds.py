@@ -179,7 +179,8 @@ class Rounds:
     def _count_of(self, name: SliceName, totals: list[Total]) -> Total | None:
         if not (totals and name.round < len(self.log) and (before := self.log.positions[name.round]).is_brisk):
             return None
-        void = tuple(slice for slice, each in enumerate(totals) if each == before.void(self.turn.passes))
+        blank = before.void(self.turn.passes)
+        void = tuple(slice for slice, each in enumerate(totals) if replace(each, missing=()) == blank)
         return Total(b"", totals[0].lineage, 0, missing=void)
 
     def _sum_of(self, name: SliceName) -> SliceSum | None:
@@ -295,6 +296,7 @@ class Rounds:
             leaving=tuple(sorted(self._leaving.union(*(each.leaving for each in addends)) - self.log.end.spent)),
             back=tuple(sorted(self._returning.union(*(each.back for each in addends)))),
             slow=sum((each.slow for each in addends), ()),
+            saving=sum((each.saving for each in addends), ()),
             coming=sum(each.coming for each in addends),
             results=_tallied([result for each in addends for result in each.results]),
             affords=min((each.affords for each in addends if each.affords is not None), default=None),
@@ -331,6 +333,7 @@ class Rounds:
             leaving=whole.leaving,
             back=whole.back,
             slow=whole.slow,
+            saving=whole.saving,
             must_wait=must_wait,
             baton=self._setting.next_baton(self.log, whole) if end.progress >= 1 and not must_wait else None,
             links=tuple(filter(heard.issuperset, whole.links)),

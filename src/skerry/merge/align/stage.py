@@ -350,7 +350,8 @@ class Align:
             began = now()
             await self._fetch(handover, baton.turn)
             if own:
-                own.attendance.fetched_slowly = now() - began > SLOW_HANDOVERS * self._schedule.handover_s
+                took_s = now() - max(began, self._store.recovered_at)  # a full disk says nothing of the link
+                own.attendance.fetched_slowly = took_s > SLOW_HANDOVERS * self._schedule.handover_s
         if own and baton.turn:
             own.attendance.is_fetching = False
             port.give(Work(own.tag, baton.turn, own.log, _names(handover), own.attendance.wants_addends))

@@ -50,6 +50,10 @@ class Tree:
         self._heads += [head for site in seated if site not in self._heads for head in self._order(site)[:1]]
         self._adopters = {site: new for site in sorted(self._apart) if (new := self._adopter(site)) is not None}
 
+    @property
+    def root(self) -> int:
+        return self._heads[0]
+
     def ancestors(self, site: int) -> Iterator[int]:
         """From the site's parent up to the root."""
         for planned in self._planned_ancestors(site):

@@ -1,6 +1,7 @@
 """The pieces that this site holds. A piece counts as held only once it is on disk."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -22,6 +23,7 @@ class PieceStore:
         self.recovered = Signal()
         self.grew_at = 0.0
         self.failure: str | None = None  # why the latest write failed, if it did
+        self.recovered_at = -math.inf
 
     async def open(self) -> None:
         for key in await self._disk.keys():
@@ -70,7 +72,7 @@ class PieceStore:
             self.failure = str(error)
             return False
         if self.failure:
-            self.failure = None
+            self.failure, self.recovered_at = None, now()
             self.recovered.fire()
         return True
 

@@ -55,3 +55,13 @@ def held(stakes: Stakes, course: Course, took_s: float) -> Course:
     away = awaited(stakes, course)
     excused = [*marked(course.excused), *(away if stakes.wait_s(away, math.inf, math.inf, 0) else ())]
     return replace(course, held_s=course.held_s + took_s, excused=bitmap(excused))
+
+
+def made_up(plan: VisitPlan, stakes: Stakes, course: Course) -> Course:
+    """Classes that are back take the schedule back to where they left, since they need a high rate to be learned."""
+    share = stakes.own_share(marked(course.away))
+    kept = [each for each in course.untaught if each[0] <= share]
+    left_at = min((since for most, since in course.untaught if most > share), default=course.progress)
+    if share > max((most for most, _ in kept), default=0):
+        kept.append((share, left_at))
+    return rules.set_back(plan, replace(course, untaught=tuple(kept)), left_at)

@@ -101,7 +101,9 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     usable = [each - unusable for each in spares.values()]
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
     declining = (site for site, each in able.items() if each.can_write)  # its trainer works, and will give no gradient
-    course, laps = absences.noted(course, context.members, {*readings, *declining}), course.affords[cell]
+    failing = {site for site, each in able.items() if each.has_failed}  # so it missed the last visit, but may try again
+    course = absences.noted(absences.noted(course, failing, ()), context.members, {*readings, *declining} - failing)
+    laps = course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
     senders = [site for site, size in sizes.items() if size]

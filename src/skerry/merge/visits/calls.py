@@ -9,7 +9,6 @@ import asyncio
 import math
 from collections import Counter, deque
 from collections.abc import Mapping
-from contextlib import suppress
 from functools import partial
 from itertools import filterfalse
 from typing import Any
@@ -83,7 +82,8 @@ class Calls:
 
         If going on without the peer would take `redo_bytes` more, it may be away for as long as those take.
         """
-        if self._is_gone(peer):
+        away_s = max(0.0, redo_bytes / self._context.plan.sites[peer].up_bytes_s - self.prompt_s)
+        if self._is_gone(peer) and now() >= self._gone_at[peer] + away_s:
             return None
         found: list[Payloads | None] = []
 
@@ -92,9 +92,9 @@ class Calls:
 
         self._asking[peer] += 1
         try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(STUCK_VISITS * self._visit_s + LEAST_STUCK_S if size_bytes else None):
-                    await (ask() if peer == self._context.me else race(ask(), self._until_given_up(peer, redo_bytes)))
+            limits = [self._until_stuck()] if size_bytes else []
+            limits += [] if peer == self._context.me else [self._until_given_up(peer, away_s)]
+            await race(ask(), *limits)
         finally:
             self._asking[peer] -= 1
         return found[0] if found else None
@@ -153,12 +153,20 @@ class Calls:
         lately = now() - GONE_PATIENCES * self._link.patience_s
         return self._gone_at.get(peer, -math.inf) > max(lately, self._peers.heard_at(peer, lately))
 
-    async def _until_given_up(self, peer: int, redo_bytes: float) -> None:
+    async def _until_stuck(self) -> None:
+        """The time begins again after each of the site's own outages."""
+        while True:
+            began = now()
+            await asyncio.sleep(STUCK_VISITS * self._visit_s + LEAST_STUCK_S)
+            if await self._online_since(now()) < began:
+                return
+
+    async def _until_given_up(self, peer: int, away_s: float) -> None:
         while True:
             await self._until_gone(peer)
-            gone_at, away_s = now(), redo_bytes / self._context.plan.sites[peer].up_bytes_s - self.prompt_s
-            if away_s > 0:
-                await asyncio.sleep(away_s)
+            gone_at = self._gone_at[peer]
+            if away_s:
+                await asyncio.sleep(gone_at + away_s - now())
             if self._peers.heard_at(peer, gone_at) <= gone_at:
                 return
 

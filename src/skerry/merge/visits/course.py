@@ -18,12 +18,13 @@ DARK, NO_TRAINERS = "a cell was dark", "no trainer took part in a cell's passes"
 LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were lost"
 NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
-WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
+WHOLE_SHARE = 0.9  # with fewer, aligning was cut short, so lost steps are made up even if the run is then late
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
 MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
 ENDING_SLACK = 1.25
+STEEPEST = 6.0  # after a setback, the schedule runs at most this many times as fast
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
 
@@ -115,6 +116,13 @@ def ended(course: Course, took_s: float, steps: float | None = None, *, has_step
     )
 
 
+def set_back(plan: VisitPlan, course: Course, progress: float) -> Course:
+    """Towards that progress, as far as leaves the rate enough visits to fall again."""
+    left = max(0, visits_left(plan, course))
+    earliest = 1 - STEEPEST * left / max(1, course.tries + left)
+    return replace(course, progress=min(course.progress, max(progress, earliest)))
+
+
 def delayed(course: Course, took_s: float) -> Course:
     """By finding a caller, or by its roll call."""
     took_s = min(took_s, LONGEST * course.visit_s) if course.tries else 0.0
@@ -134,7 +142,10 @@ def cut_short(plan: VisitPlan, course: Course) -> str | None:
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     planned = plan.laps * len(course.affords)
     left_s = plan.duration_s - course.yielded_s - course.elapsed_s
-    in_time = max(left_s / course.visit_s, LEAST_SHARE * planned - course.tries)
+    lost = (course.tries - course.passes) * (course.passes < WHOLE_SHARE * course.tries)
+    wasted = 2 * lost  # a lost step's own visit, and the wait for its holder in the next
+    made_up = min(left_s / course.visit_s + wasted, WHOLE_SHARE * planned - course.passes)
+    in_time = max(left_s / course.visit_s, made_up, LEAST_SHARE * planned - course.tries)
     return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 
 

@@ -65,7 +65,12 @@ def unusable_bytes(plan: VisitPlan, sizes: Sequence[int], members: int) -> float
 
 def owning_bytes(plan: VisitPlan, sizes: Sequence[int], lot: Lot, takers: int) -> float:
     share = sum(sizes[part] for part in lot.parts) / sum(sizes)
-    return share * (STATE_MARGIN * plan.state_bytes + (takers - 1 - len(lot.relays)) * plan.change_bytes)
+    return owed_bytes(plan, share) + share * (takers - 1 - len(lot.relays)) * plan.change_bytes
+
+
+def owed_bytes(plan: VisitPlan, share: float) -> float:
+    """What the owner of this share of the model keeps, to pass its states on."""
+    return STATE_MARGIN * plan.state_bytes * share
 
 
 def _relays(owner: int, copy_bytes: float, room: dict[int, float], takers: Collection[int]) -> Counter[int]:

@@ -22,6 +22,9 @@ class Hold:
         return self._holding.waiting(absences.awaited(self._holding.stakes, course)) if self._wait_s(course) else None
 
     async def run(self, course: Course) -> Course:
+        return absences.made_up(self._plan, self._holding.stakes, await self._wait(course))
+
+    async def _wait(self, course: Course) -> Course:
         """It ends early at a later visit."""
         if not self._wait_s(course):
             return course

@@ -216,6 +216,9 @@ class Visits:
     def _is_ready(self) -> bool:
         return bool(self._setting.sizes and self._desk.lineages()) and self._desk.reading() is not None
 
+    def _has_failed(self) -> bool:
+        return self._is_ready() and self._visit is not None and self._visit.has_failed
+
     def _is_working(self) -> bool:
         return self._passing is not None and not self._passing.done()
 
@@ -251,6 +254,7 @@ class Visits:
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
         presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
+        presence = replace(presence, has_failed=self._has_failed())
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
@@ -283,7 +287,7 @@ class Visits:
         self._was_awaited = not self._is_ready()
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
-        self._visit = visit = Visit(self._setting, roster, tasks)
+        self._visit = visit = Visit(self._setting, roster, tasks, has_failed=self._has_failed())
         self._closing = Closing(self._setting, visit, self._writer, tasks) if baton.course.closings else None
         may_end = self._may_end or baton.course.closings > len(context.plan.cells)
         self._is_closing = bool(self._closing and may_end and (roster.writers or not baton.course.passes))
@@ -340,7 +344,9 @@ class Visits:
         if request.wanted is Wanted.STEPPED:
             return Fetched(())
         if request.wanted is Wanted.READY:
-            return Fetched(() if self._is_ready() or self._writer.is_able else None)
+            if self._visit and self._has_failed():
+                await self._visit.try_again()
+            return Fetched(() if (self._is_ready() or self._writer.is_able) and not self._has_failed() else None)
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):

@@ -20,7 +20,7 @@ from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held, until_done
-from skerry.merge.visits.dealing import STATE_MARGIN
+from skerry.merge.visits.dealing import owed_bytes
 from skerry.merge.visits.states import LOST_VISITS, State, States, lost_visits
 from skerry.merge.visits.views import Views
 from skerry.waiting import Background, now
@@ -72,7 +72,7 @@ class Setting:
 
 
 class Visit:
-    def __init__(self, setting: Setting, roster: Roster, tasks: Background) -> None:
+    def __init__(self, setting: Setting, roster: Roster, tasks: Background, *, has_failed: bool) -> None:
         self.roster, self.number = roster, roster.baton.number
         self._setting, self._tasks, self._began = setting, tasks, now()
         self._context, self._plan, self._desk, self._calls = setting.context, setting.plan, setting.desk, setting.calls
@@ -87,8 +87,9 @@ class Visit:
         self._near: dict[int, asyncio.Future[Payloads | None]] = {}  # the answers to `Wanted.STEPPING`
         self._gathering: list[asyncio.Task[Payloads | None]] = []  # of gradients, for those steps
         self._updated = tasks.spawn(self._await_updates())
-        self._gradients = tasks.spawn(self._take_gradients())
+        self._gradients = self._trial = tasks.spawn(self._take_gradients())
         self.is_passed, self.owned = False, 0.0  # the share of the model
+        self.has_failed = has_failed  # to give a gradient, when its trainer was last asked
         self._unasked = 1.0  # the share of its gradient
 
     @property
@@ -113,6 +114,12 @@ class Visit:
                     if await self._copy(site, self.request(Wanted.NEWS, each.parts, each.parts), each.parts):
                         break
 
+    async def try_again(self) -> None:
+        """A gradient that goes to nobody shows whether the site's batches still fail."""
+        if self._trial.done():
+            self._trial = self._tasks.spawn(self._ask_trainer(1.0))
+        await asyncio.wait([self._trial], timeout=self._context.plan.link.patience_s / 3)
+
     async def until_sent(self) -> None:
         await (self._until_updated() if self._context.me in self.roster.line[:2] else asyncio.wait([self._gradients]))
 
@@ -122,7 +129,7 @@ class Visit:
 
         async def ask(lot: int) -> None:
             for site in self.roster.lots[lot].owners:
-                if found := await self._calls.fetch(site, self.request(Wanted.STEPPING, [lot])):
+                if found := await self._stepping(site, lot):
                     made = (Holder(site, self.number, n) for n in msgspec.msgpack.decode(found[0], type=list[int]))
                     return owners.update(zip(self.roster.lots[lot].parts, made, strict=True))
 
@@ -186,7 +193,7 @@ class Visit:
                     return await self._own(lot) if me == owner or self._may_stand_in() else None
                 return None
             request = replace(self.request(Wanted.UPDATES, [lot], each.parts), is_urgent=is_urgent)
-            if await self._copy(site, request, each.parts):
+            if await self._copy(site, request, each.parts, self._redo_bytes(site, lot)):
                 if stand_ins[:1] == [me] and not self.is_passed:
                     self._begin_step(lot, self._stand_by(lot))
                 return ()
@@ -194,7 +201,7 @@ class Visit:
 
     def owed_bytes(self, more: float = 0) -> float:
         """For passing on the states that the site makes in this visit, and this share `more`."""
-        return STATE_MARGIN * self._plan.state_bytes * (self.owned + more)
+        return owed_bytes(self._plan, self.owned + more)
 
     def _can_pass_on(self, lot: int) -> bool:
         return self._context.account.ledger.align_room > self.owed_bytes(self._share(lot))
@@ -203,8 +210,17 @@ class Visit:
         """After an outage of its own, the site would come too late, and only fork its view."""
         return self._calls.back_at < self._began
 
-    async def _copy(self, site: int, request: Fetch, parts: Sequence[int]) -> bool:
-        found = await self._calls.fetch(site, request, self._plan.change_bytes * self._setting.share(parts))
+    def _redo_bytes(self, site: int, lot: int) -> float:
+        """A stand-in must fetch the states again, so it is no quicker than an owner that is back within that time."""
+        return self._plan.state_bytes * self._share(lot) * (site == self.roster.lots[lot].owners[0])
+
+    async def _stepping(self, site: int, lot: int) -> Payloads | None:
+        request = self.request(Wanted.STEPPING, [lot])
+        return await self._calls.fetch(site, request, redo_bytes=self._redo_bytes(site, lot))
+
+    async def _copy(self, site: int, request: Fetch, parts: Sequence[int], redo_bytes: float = 0) -> bool:
+        size_bytes = self._plan.change_bytes * self._setting.share(parts)
+        found = await self._calls.fetch(site, request, size_bytes, redo_bytes=redo_bytes)
         with suppress(ValueError):
             await self._setting.views.apply(parts, found or ())
             return True
@@ -242,7 +258,7 @@ class Visit:
         """For an owner that leaves after it has sent its change."""
         each = self.roster.lots[lot]
         await self._until_updated()
-        if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPING, [lot])) is not None:
+        if await self._stepping(each.owners[0], lot) is not None:
             return
         if not (self._may_stand_in() and self._can_pass_on(lot)):
             return
@@ -304,8 +320,13 @@ class Visit:
         size = min(
             dict(self.roster.sizes).get(context.me, 1.0), context.plan.sites[context.me].up_bytes_s / median(rates)
         )
-        if messages := await self._desk.gradients(self.roster.baton.steering, self._plan.gradient_s, size):
+        if messages := await self._ask_trainer(size):
             context.emit("visit_sent", number=self.number, fresh=round(fresh, 3))
+        return messages
+
+    async def _ask_trainer(self, size: float) -> Payloads | None:
+        messages = await self._desk.gradients(self.roster.baton.steering, self._plan.gradient_s, size)
+        self.has_failed = not messages
         return tuple(messages) if messages else None
 
     def _share(self, lot: int) -> float:

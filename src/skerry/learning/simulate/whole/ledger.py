@@ -33,12 +33,16 @@ class Ledger:
         self.send("state", holder, owner, size_bytes)
         self._charge("calls", owner, self._costs.handshake_bytes)
 
-    def spread(self, lot: Lot, takers: Collection[int], size_bytes: int) -> None:
-        """A site that has run out serves nobody, and the member with the most to spare takes its place."""
+    def spread(self, lot: Lot, takers: Collection[int], size_bytes: int, owed_bytes: float) -> None:
+        """A site that has run out serves nobody, and the member with the most to spare takes its place.
+
+        As on a real node, the owner keeps `owed_bytes` for passing its states on.
+        """
         for site in takers:
             if site != lot.owners[0]:
                 source = lot.relays.get(site, lot.owners[0])
-                source = source if self.left(source) > size_bytes else max(takers, key=self.left)
+                needed_bytes = size_bytes + owed_bytes * (source == lot.owners[0])
+                source = source if self.left(source) > needed_bytes else max(takers, key=self.left)
                 self.send("down", source, lot.owners[0] if source == site else site, size_bytes)
 
     def _charge(self, purpose: str, site: int, size_bytes: int) -> None:

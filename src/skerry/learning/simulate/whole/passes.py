@@ -20,7 +20,7 @@ from skerry.learning.simulate.whole.worker import Sent, Worker
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
-from skerry.merge.visits.dealing import deal, means, owning_bytes, unusable_bytes
+from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes, unusable_bytes
 from skerry.tasks.model import layout_of
 from skerry.whole.owner import Stepped
 from skerry.whole.steering import Reading, Steering, steer
@@ -69,6 +69,7 @@ class _Run:
         self._readings: dict[int, Reading] = self._gather(Worker.readings)
         self._parts: dict[int, dict[int, int]] = self._gather(Worker.parts)
         sizes = {block: size for part in self._parts.values() for block, size in part.items()}
+        self._sizes = [sum(part.values()) for part in self._parts.values()]
         self._blocks = sorted(sizes, key=lambda block: -sizes[block])
         self._hosted = [self._blocks[fleet.workers - 1 - each :: fleet.workers] for each in range(fleet.workers)]
         fleet.scatter(worker.call, [(Worker.begin, blocks) for blocks in self._hosted])
@@ -79,12 +80,12 @@ class _Run:
 
     def visit(self, cell: int, records: Mapping[int, PassRecord]) -> bool:
         """Returns False once there are no more."""
-        plan, ledger = self._plan, self._ledger
-        alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > self.course.progress)
+        plan, ledger, sizes = self._plan, self._ledger, self._sizes
+        furthest = max(self.course.progress, self.steering.furthest)
+        alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > furthest)
         away = self._outage.away(self.course.progress)
         spares = {site: ledger.left(site) for site in alive if site in self._readings and site not in away}
         costs = [self._spared[site] - spare for site, spare in spares.items() if site in self._spared]
-        sizes = [sum(part.values()) for part in self._parts.values()]
         unusable = max(0.0, unusable_bytes(plan, sizes, len(spares)) - rules.CAUTION * plan.visit_bytes)
         before = rules.counted(self.course, cell, [each - unusable for each in spares.values()], costs)
         before = absences.noted(before, self._cells[cell], spares)
@@ -103,7 +104,7 @@ class _Run:
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
         self._pass(cell, senders, lots)
-        self.course = self._held(rules.ended(after, plan.visit_s))
+        self.course = absences.made_up(plan, self._outage.stakes, self._held(rules.ended(after, plan.visit_s)))
         return True
 
     def weights(self) -> Weights:
@@ -145,7 +146,8 @@ class _Run:
             owner, blocks = lot.owners[0], [block for part in lot.parts for block in self._parts[part]]
             for site in present:
                 ledger.send("up", site, owner, sum(len(sent[site].messages[block]) for block in blocks))
-            ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks))
+            share = sum(self._sizes[part] for part in lot.parts) / sum(self._sizes)
+            ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks), owed_bytes(self._plan, share))
             self._holders |= {part: (owner, sum(stepped[b][1] for b in self._parts[part])) for part in lot.parts}
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
