@@ -59,7 +59,7 @@ def notes_on_keeping(manifest: Manifest) -> list[str]:
 
 
 def describe_fallback(manifest: Manifest) -> str:
-    why = "it is only the average, and no score shows that aligning had nothing to add: "
+    why = "it is only the average, and no score shows that aligning was of no use: "
     why += manifest.cut_short or "aligning gave no result"
     return why + ". `skerry fetch` also brings the refused model, for you to try" * bool(manifest.refused)
 
