@@ -621,3 +621,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [An average that beat only a minority's passes passed `verify`](bug-average-beats-a-minority.md)
 - [`finish` did not end the seal's wait, and a second copy's dropped the passes](bug-late-finish-is-not-an-order.md)
 - [A disk lost just before the cutoff barred a sound site from aligning](bug-lost-verdict-bars-a-site.md)
+- [A group that was added in mid-run got each step of its scheduler three times](bug-added-group-decays-thrice.md)
+- [Only the first function of a `LambdaLR` was searched for an end](bug-second-function-runs-past-its-end.md)
+- [A restart froze the body of a model again](bug-restart-freezes-the-body.md)
+- [The adapters weighed a site by rows that it never drew](bug-adapter-ignores-its-sampler.md)

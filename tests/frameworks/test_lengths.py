@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch.nn.functional import cross_entropy
 from torch.optim import lr_scheduler as lr
-from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
+from torch.utils.data import DataLoader, DistributedSampler, SubsetRandomSampler, TensorDataset, WeightedRandomSampler
 
 from skerry.errors import BadInput
 from skerry.frameworks import epochs, lightning, transformers
@@ -119,6 +119,14 @@ def test_a_callback_finds_the_loaders_sampler_and_rows(site):
     seen, sampler = set(), DistributedSampler(range(16), 1, 0)
     fit(site, sampler=sampler, max_epochs=2, callbacks=[LambdaCallback(on_train_epoch_start=look)])
     assert seen == {(sampler, 16, 4)}
+
+
+@pytest.mark.parametrize(
+    "sampler", [SubsetRandomSampler(torch.arange(12) % 6), range(6), WeightedRandomSampler([1] * 6 + [0] * 10, 16)]
+)
+def test_a_site_weighs_only_the_rows_that_its_sampler_draws(site, sampler):
+    fit(site, sampler=sampler, max_epochs=2)
+    assert site.last().label.weight == 6
 
 
 def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):

@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch.optim import lr_scheduler as lr
 
-from skerry.trainer.schedules import Schedules, children
+from skerry.trainer.schedules import Schedules, children, length_of
 
 UPDATES = 200
 KINDS = {
@@ -93,3 +93,19 @@ def test_a_rate_that_something_else_lowers_stays_lowered():
         optimizer.param_groups[0]["lr"] /= 2 if number == 100 else 1
 
     assert rates_of(lambda o: [lr.LinearLR(o, 0.01, total_iters=20)], halve)[-1] == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize("batch", [10, 11, 12])
+def test_a_group_that_is_added_moves_once_an_update_like_the_others(batch):
+    def add(optimizer, number):
+        if number == batch:
+            optimizer.add_param_group(added)
+
+    added = {"params": [torch.zeros(1)], "lr": 0.99**4}
+    assert rates_of(lambda o: [lr.ExponentialLR(o, 0.99)], add)[-1] == pytest.approx(added["lr"])
+
+
+@pytest.mark.parametrize("first", [lambda _: 1.0, lambda at: max(0, 1 - at / 20), lambda at: 1 - at / 80])
+def test_each_groups_function_bears_on_the_end(first):
+    optimizer = torch.optim.SGD([{"params": [torch.zeros(1)]} for _ in range(2)])
+    assert length_of(lr.LambdaLR(optimizer, [first, lambda at: 1 - at / 50])) == 50

@@ -5,7 +5,9 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
-from torch.utils.data import DataLoader, IterableDataset
+import numpy as np
+from torch import Tensor
+from torch.utils.data import DataLoader, IterableDataset, SubsetRandomSampler, WeightedRandomSampler
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
@@ -18,6 +20,11 @@ SHOWN = {"dataset", "sampler", "batch_sampler", "batch_size", "collate_fn", "dro
 def rows_of(loader: Any) -> int:
     if not isinstance(loader, DataLoader) or isinstance(loader.dataset, IterableDataset) or not len(loader):
         raise BadInput("The trainer needs one DataLoader with a batch or more, of a dataset that is no stream.")
+    match getattr(loader.batch_sampler, "sampler", None):  # which may draw only some
+        case SubsetRandomSampler(indices=indexes) | ((list() | range() | Tensor() | np.ndarray()) as indexes):
+            return len(set(indexes.tolist() if isinstance(indexes, Tensor) else indexes))
+        case WeightedRandomSampler(weights=weights):
+            return int(weights.count_nonzero())
     return len(loader.dataset)  # type: ignore[arg-type]
 
 

@@ -17,9 +17,12 @@ from torch.optim.lr_scheduler import LRScheduler
 from skerry.data.nested import leaves
 
 LENGTHS = "total_steps", "T_max", "total_iters"
+UNDEFINED = ArithmeticError, LookupError, TypeError, ValueError  # of a function, where the loop may never get
 LEAST_FALLS = 4  # steps in a row
 LONGEST_FUNCTION = 1 << 30  # steps, within which a LambdaLR's end is looked for
 EXACT_STEPS, STRIDE_SHARE = 1 << 18, 1 / 4096  # it is tried at each of the first steps, and then in strides
+
+Group = dict[str, Any]
 
 
 class Schedules:
@@ -33,26 +36,32 @@ class Schedules:
         self._all = [each for each in found if not isinstance(each, lr_scheduler.ReduceLROnPlateau)]
         nested = {child for each in self._all for child in children(each)}
         self._lengths = {each: self._driven.get(each) or length_of(each) for each in self._all if each not in nested}
-        optimizers = dict.fromkeys(each.optimizer for each in self._all)
-        self._groups = [group for optimizer in optimizers for group in optimizer.param_groups]
+        self._optimizers = dict.fromkeys(each.optimizer for each in self._all)
+        self._added: list[Group] = []  # in this update. The loop has left them as they are to be after it
         self._owed: set[LRScheduler] = set()
         self.before_batch()
 
     def before_batch(self) -> None:
         self._positions = {each: _position(each) for each in self._lengths}
         self._states = [dict(vars(each)) for each in self._all]
-        self._settings: list[dict[str, Any]] = [
-            {key: copy.deepcopy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
-            for group in self._groups
-        ]
+        self._groups, self._settings = list[Group](), list[Group]()
+        self._note_new_groups()
 
     def after_batch(self, ends_update: bool, progress: float) -> None:
         """A loop that says where a scheduler is to be, or steps it several times a batch, has its way."""
         steps = {each: step for each, before in self._positions.items() if (step := _position(each) - before)}
+        self._added += (new := self._note_new_groups())
         if set(steps.values()) == {1}:
             self._owed.update(steps)
-            self._undo_only(steps)
-        for scheduler, length in self._lengths.items() if ends_update else ():
+            with _kept(new):
+                self._undo_only(steps)
+        if ends_update:
+            with _kept(self._added):
+                self._move_to(progress)
+            self._added = []
+
+    def _move_to(self, progress: float) -> None:
+        for scheduler, length in self._lengths.items():
             if scheduler in self._owed or scheduler in self._driven:
                 self._owed.discard(scheduler)
                 due = 1 if length is None else min(length - 1, int(progress * length)) - _position(scheduler)
@@ -70,6 +79,13 @@ class Schedules:
         finally:
             self._undo()
 
+    def _note_new_groups(self) -> list[Group]:
+        known = set(map(id, self._groups))
+        groups = [group for each in self._optimizers for group in each.param_groups if id(group) not in known]
+        self._groups += groups
+        self._settings += map(_settings, groups)
+        return groups
+
     def _undo_only(self, stepped: Iterable[LRScheduler]) -> None:
         """Keeps what else has changed the rates, which shows when the same steps are taken again."""
         rates = [float(group["lr"]) for group in self._groups]
@@ -86,6 +102,18 @@ class Schedules:
             vars(scheduler).update(state)
         for group, settings in zip(self._groups, self._settings, strict=True):
             group.update(copy.deepcopy(settings))
+
+
+def _settings(group: Group) -> Group:
+    return {key: copy.deepcopy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
+
+
+@contextmanager
+def _kept(groups: list[Group]) -> Iterator[None]:
+    before = list(map(_settings, groups))
+    yield
+    for group, settings in zip(groups, before, strict=True):
+        group.update(settings)
 
 
 def children(scheduler: LRScheduler) -> list[LRScheduler]:
@@ -113,12 +141,23 @@ def length_of(scheduler: Any) -> int | None:
         case lr_scheduler.ChainedScheduler():
             return max(filter(None, map(length_of, children(scheduler))), default=None)
         case lr_scheduler.LambdaLR():
-            return _end_of(scheduler.lr_lambdas[0])
+            return _last_end(scheduler.lr_lambdas)
         case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
             return None
         case lr_scheduler.ConstantLR():
             return None
     return next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
+
+
+def _last_end(factors: Iterable[Callable[[int], float]]) -> int | None:
+    """But none past which a rate would be negative."""
+    ends = [(factor, end) for factor in {id(each): each for each in factors}.values() if (end := _end_of(factor))]
+    for factor, end in sorted(ends, key=lambda each: each[1]):
+        with suppress(*UNDEFINED):
+            if factor(end + 1) >= 0:
+                continue
+        return end
+    return max((end for _, end in ends), default=None)
 
 
 def _end_of(factor: Callable[[int], float]) -> int | None:
@@ -127,7 +166,7 @@ def _end_of(factor: Callable[[int], float]) -> int | None:
     Not one that only dwindles until it underflows, or drops in stairs. One that starts again must stay at zero.
     """
     last, falls, has_restarted = 0.0, list[float](), False
-    with suppress(ArithmeticError, LookupError, TypeError, ValueError):  # the loop may never get that far
+    with suppress(*UNDEFINED):
         for step in _tried_steps():
             if (now := factor(step)) <= 0 < last and not (has_restarted and factor(step + 1) > 0):
                 return step if last > 1e-15 else None

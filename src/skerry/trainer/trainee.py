@@ -34,6 +34,7 @@ from skerry.tensors.scales import Scales
 from skerry.tensors.state import State
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
+from skerry.trainer.frozen import Frozen
 from skerry.trainer.left_out import LeftOut
 from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.mending import Built, settings_of
@@ -84,7 +85,7 @@ class Trainee:
         self.class_means = ClassMeans(plan.training.least_rows, _recorded_classes(plan))
         self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
-        self._extra = dict(extra)
+        self._extra, self.frozen = dict(extra), Frozen(model, plan.layout)
         self._built = Built(self._named_optimizers())
         self._devices = _devices(model)
         self._before_update: Position | None = None
@@ -131,6 +132,7 @@ class Trainee:
     def end_update(self) -> None:
         """One without a step has not begun, so a restart makes up for the batches of data that had gone."""
         self.unmoved.end_update()
+        self.frozen.end_update()
         if self._before_update and self.steps > self._before_update.steps:
             self._before_update = None
 
@@ -168,7 +170,11 @@ class Trainee:
             "rows": self.size.rows,
             "habits": self.habits and self.habits.state_dict(),
             "readings": [each.state_dict() for each in self._readings()],
-            "loop": {"random": random or random_state(), "extra": self._extra_state()},
+            "loop": {
+                "random": random or random_state(),
+                "extra": self._extra_state(),
+                "frozen": self.frozen.state_dict(),
+            },
             "groups": {name: group_names(each, self.model) for name, each in self._named_optimizers().items()},
         }
         return Checkpoint(label, state_of(self.model), flatten(rest))
@@ -214,6 +220,7 @@ class Trainee:
             self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
         self._first_extra = flatten(self._extra_state())  # also refuses now what a checkpoint could not hold
         self._built.note_schedulers(self._extra)
+        self.frozen.enter_loop((self._loop_state or {}).get("frozen"))
         if (saved := self._loop_state) is not None:
             self._loop_state = None
             replayed, reached = self._built.replay_mended(saved["extra"], position)

@@ -63,6 +63,8 @@ class Follower:
             is_first = isinstance(order, Begin | Score) or (isinstance(order, Errand) and not self._visitor)
             if gradients and is_first and not is_admitted(self._bundle, self._trainee):
                 gradients = None
+            if gradients and is_first:
+                self._trainee.frozen.follow(self._average, lambda: initial_weights(self._bundle))
             offer = yield from self._obey(order, offer, schedule, gradients)
             is_awaited = isinstance(order, Load | Pass)
             del order

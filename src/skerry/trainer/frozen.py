@@ -1,0 +1,40 @@
+"""The weights that a loop has frozen for now. A site that gave no gradient for what its peers train would lose out."""
+
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+from torch import nn
+
+from skerry.formats.layout import Layout
+from skerry.tensors.state import State
+
+
+class Frozen:
+    def __init__(self, model: nn.Module, layout: Layout) -> None:
+        planned = {spec.name for spec in layout.tensors if spec.trainable}
+        self._weights = {name: weight for name, weight in model.named_parameters() if name in planned}
+        self._at_first, self._throughout = set[str](), set[str]()
+
+    def enter_loop(self, saved: Mapping[str, Sequence[str]] | None) -> None:
+        """A weight that the program now begins with in another way has been mended, and stays so."""
+        self._at_first = self._now()
+        if saved:
+            for name in self._weights.keys() - (self._at_first ^ {*saved["at_first"]}):
+                self._weights[name].requires_grad_(name not in saved["now"])
+        self._throughout = self._now().intersection(saved["throughout"]) if saved else self._now()
+
+    def end_update(self) -> None:
+        self._throughout = {name for name in self._throughout if not self._weights[name].requires_grad}
+
+    def follow(self, average: Callable[[], State], initial: Callable[[], State]) -> None:
+        """Thaws what peers have trained and this loop never came to, as after a lost disk."""
+        now, first = (average(), initial()) if self._throughout else ({}, {})
+        for name in [name for name in self._throughout if not np.array_equal(now[name], first[name])]:
+            self._weights[name].requires_grad_()
+            self._throughout.remove(name)
+
+    def state_dict(self) -> dict[str, list[str]]:
+        return {"at_first": sorted(self._at_first), "now": sorted(self._now()), "throughout": sorted(self._throughout)}
+
+    def _now(self) -> set[str]:
+        return {name for name, weight in self._weights.items() if not weight.requires_grad}

@@ -1,0 +1,61 @@
+"""A loop that unfreezes or freezes a layer once goes on like that after a restart."""
+
+import pytest
+import torch
+
+import skerry
+from skerry.merge.align.trainer_port import Read
+from skerry.tasks.model import state_of
+from skerry.trainer.aligning.follower import Follower
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.inbox import Inbox
+from tests.trainer import task
+from tests.trainer.lone_site import LoneSite
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    return LoneSite(tmp_path, monkeypatch, task.__file__, steps=100)
+
+
+def trains_at(stop_at, site, model, at_first, flips_at=None):
+    site.stop_at, (*weights, _) = stop_at, model.parameters()
+    optimizer = torch.optim.SGD(model.parameters())
+    for weight in weights:
+        weight.requires_grad_(at_first)
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=100) as run:
+        for features, labels in run.batches([task.rows(0, 100)]):
+            for weight in weights * (run.steps == flips_at):
+                weight.requires_grad_(not at_first)
+            optimizer.zero_grad()
+            torch.nn.functional.cross_entropy(model(features), labels).backward()
+            optimizer.step()
+    return [weight.requires_grad for weight in weights]
+
+
+@pytest.mark.parametrize("at_first", [False, True])
+def test_a_restart_keeps_what_the_loop_has_frozen_or_thawed(site, at_first):
+    for stop_at in 4, 6, 8:
+        assert {*trains_at(stop_at, site, task.build_model(), at_first, flips_at=2)} == {not at_first}
+
+
+def test_unless_the_program_was_mended(site):
+    for stop_at, trains in (2, True), (4, False), (6, True):
+        assert {*trains_at(stop_at, site, task.build_model(), trains)} == {trains}
+
+
+def test_a_site_that_lost_its_disk_aligns_what_its_peers_have_thawed(site, monkeypatch):
+    def average(_):
+        name, _ = next(model.named_parameters())
+        return (state := state_of(model)) | {name: state[name] + 1}
+
+    def obey(*_):
+        raise Stopped
+
+    monkeypatch.setattr(Inbox, "offer", lambda *_: Read())
+    monkeypatch.setattr(Follower, "_average", average)
+    monkeypatch.setattr(Follower, "_obey", obey)
+    monkeypatch.setattr("skerry.trainer.aligning.follower.is_admitted", lambda *_: True)
+    site.cutoff_at = 0
+    first, *others = trains_at(99, site, model := task.build_model(), at_first=False)
+    assert first and not any(others)
