@@ -133,3 +133,14 @@ def test_a_slow_link_with_a_class_of_its_own_is_in_every_sketched_pass(own_class
         trouble.slow_down(1, 0.3)
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1
         assert fleet.annals.passes_of(1) >= fleet.annals.most_passes - 1
+
+
+def test_one_broken_link_neither_holds_whole_passes_nor_keeps_its_ends_out(own_classes):
+    with fleet_of(True, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 1)
+        ends = fleet.plan.cells[0][:2]
+        heal = trouble.isolate(ends[:1], ends[1:])
+        run_to(fleet, "aligned")
+        assert fleet.now_s - fleet.events("aligning")[0].time_s < 4 * fleet.plan.align.expected_s
+        assert min(len(fleet.events("visit", site)) for site in ends) >= fleet.annals.most_passes / 2 - 1
+        heal()

@@ -112,6 +112,7 @@ class Seen(Message, frozen=True):
     is_working: bool = False  # in a visit, at that number or beyond, that has not been passed on
     baton: Baton | None = None  # if it is higher
     is_over: bool = False
+    is_apart: bool = False  # from a member that others reach, whom its roll call would leave out
 
 
 class Offer(Message, frozen=True, tag=53):
@@ -136,6 +137,7 @@ class Wanted(IntEnum):
     VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
     STATE_OF_VIEW = 12  # those views, as states
     READY = 13  # nothing, if the peer's trainer is at work, and its batches no longer fail
+    OTHER_READY = 14  # the same of that site, for an asker that cannot reach it
 
 
 class Fetch(Message, frozen=True, tag=54):

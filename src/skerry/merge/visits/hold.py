@@ -10,7 +10,7 @@ from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
-ASKING_GROWTH = 1.4
+ASKING_GROWTH, ASKING_PATIENCES = 1.4, 3
 
 
 class Hold:
@@ -23,6 +23,22 @@ class Hold:
 
     async def run(self, course: Course) -> Course:
         return absences.made_up(self._plan, self._holding.stakes, await self._wait(course))
+
+    async def is_ready(self, site: int) -> bool:
+        return await self._confirms(site, Fetch(Wanted.READY, 0))
+
+    async def _is_ready_for_a_mate(self, site: int) -> bool:
+        """Only the link between it and this site may be broken."""
+        context, topology = self._context, self._context.topology
+        mates = [s for s in topology.cells[topology.cell_of(site)] if s != context.me and context.peers.is_up(s)]
+        if context.peers.is_up(site) or not mates:
+            return False
+        request = Fetch(Wanted.OTHER_READY, 0, which=(site,), hold_s=ASKING_PATIENCES * context.patience_s)
+        return await self._confirms(context.random.choice(mates), request)
+
+    async def _confirms(self, site: int, request: Fetch) -> bool:
+        peers, purpose = self._context.peers, self._calls.purpose
+        return await peers.try_ask(site, request, Fetched, purpose, hold_s=request.hold_s) == Fetched(())
 
     async def _wait(self, course: Course) -> Course:
         """It ends early at a later visit."""
@@ -56,7 +72,7 @@ class Hold:
     async def _until_ready(self, site: int) -> None:
         peers = self._context.peers
         if_up, if_down = (Backoff(self._calls.prompt_s, self._context.random, ASKING_GROWTH) for _ in range(2))
-        while await peers.try_ask(site, Fetch(Wanted.READY, 0), Fetched, self._calls.purpose) != Fetched(()):
+        while not (await self._is_ready_for_a_mate(site) or await self.is_ready(site)):
             if peers.is_up(site):
                 await if_up.sleep()
             else:

@@ -188,7 +188,7 @@ class Ring:
         first, *others = rotated(members, context.topology.seat_of(context.me))
         order = [site for site in (first, *context.random.sample(others, len(others))) if site not in (tried or ())]
         order.sort(key=lambda site: not context.peers.is_up(site))
-        asking = dict[asyncio.Task[Seen | None], int]()
+        asking, second_best = dict[asyncio.Task[Seen | None], int](), None
         for count in WAVES:
             asking |= {self._tasks.spawn(self._probe(site, needs_quorum)): site for site in order[:count]}
             del order[:count]
@@ -196,9 +196,12 @@ class Ring:
             while asking and (await asyncio.wait(asking, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]:
                 for task in [task for task in asking if task.done()]:
                     site, seen = asking.pop(task), task.result()
-                    if seen and seen.is_able:
+                    if seen and seen.is_able and not seen.is_apart:
                         return site, seen
-        return None
+                    second_best = second_best or ((site, seen) if seen and seen.is_able else None)
+            if second_best and count > 1:
+                break
+        return second_best
 
     async def _probe(self, site: int, needs_quorum: bool) -> Seen | None:
         request = Probe(self.baton.number, needs_quorum)

@@ -105,6 +105,7 @@ class Visits:
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = False  # in the visit before the last
         self._moved_at = math.inf  # when its last roll call or visit began
+        self._apart: set[int] = set()  # members that are down for this site, and have answered another's roll call
         self._retreats = 0  # that it has logged
         self._result: Result | None = None
         self._changed = Signal()
@@ -172,7 +173,8 @@ class Visits:
             case Probe(number, needs_quorum) if not is_over:
                 is_able, baton = not needs_quorum or await self._calls.reaches_quorum(), self.ring.baton
                 is_working = self._is_working() and self._visit is not None and self._visit.number >= number
-                return Seen(is_able, is_working or self._is_calling(), baton if baton.number > number else None)
+                seen = Seen(is_able, is_working or self._is_calling(), baton if baton.number > number else None)
+                return replace(seen, is_apart=not all(map(self._context.peers.is_up, self._apart)))
             case Probe():
                 return Seen(is_over=True)
             case RollCall(number):
@@ -285,6 +287,8 @@ class Visits:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
         self._was_awaited = not self._is_ready()
+        if roster.caller != context.me:
+            self._apart = {site for site in roster.line if not context.peers.is_up(site)}
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
         self._visit = visit = Visit(self._setting, roster, tasks, has_failed=self._has_failed())
@@ -347,6 +351,9 @@ class Visits:
             if self._visit and self._has_failed():
                 await self._visit.try_again()
             return Fetched(() if (self._is_ready() or self._writer.is_able) and not self._has_failed() else None)
+        if request.wanted is Wanted.OTHER_READY:
+            site = next(filter(self._context.members.__contains__, request.which), None)
+            return Fetched(() if site is not None and await self._hold.is_ready(site) else None)
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
