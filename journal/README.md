@@ -625,3 +625,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Only the first function of a `LambdaLR` was searched for an end](bug-second-function-runs-past-its-end.md)
 - [A restart froze the body of a model again](bug-restart-freezes-the-body.md)
 - [The adapters weighed a site by rows that it never drew](bug-adapter-ignores-its-sampler.md)
+- [A site whose faults show in another sensor passed for like the judges](bug-small-signs-pass-for-alike.md)

@@ -21,4 +21,13 @@
 That was not kept. It only moves the limit, and takes the fleet past its planned time, also when the sites are gone for good. In the audit they return only once the seal has begun, which no bounded wait can mend.
 A few heavy sites are not waited for at all, since the wait counts members. Counting weight was not tried.
 
+**Tried later,** when the audit's fleet needed 91.2 and its last model scored 90.1:
+
+| Try | Result |
+| --- | --- |
+| A part of the correction, since the average holds what the absent know | 89.9 at half, and 90.5 at three quarters |
+| Taking the absent rows' share of each class out of the loss (`experiments/seal/present.py`) | In the learning simulator, 0.9 and 0.1 points on the audit's task. On `clusters` with two of five away, the last model went from 60.9 to 73.4 and from 60.0 to 71.5, beside averages of 69.2 and 70.2 |
+
+Neither reaches the twin. The second is worth building for sites with classes of their own, and is not built.
+
 **Test.** `test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points`, which is expected to fail.

@@ -24,7 +24,7 @@ The share at risk, as the median and the range of ten fleets of `experiments/sea
 | Has higher targets | 1 | 1, from 0.57 |
 | Has a part of its target reversed that moves no mean, and sensors that are a little off | 0.77, from 0.17 to 1 | 0.26, from 0.04 to 0.57 |
 
-The last kind can pass for ordinary. In two simulated fleets of four, shipping past it would have lost 0.5 and 0.9 points.
+The last kind could pass for ordinary, until [narrow directions were stretched](bug-small-signs-pass-for-alike.md). In two simulated fleets of four, shipping past it would have lost 0.5 and 0.9 points.
 An ordinary site is not always covered: one fleet of four still refused a gain of 4.9 points, with 0.26 at risk.
 
 **Tests.** `test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judges_have`, and those of halves in `tests/learning/test_class_means.py`.

@@ -108,3 +108,17 @@ def test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judg
     sites = [Standing(ROWS, at < 5, at < 5, QUANTITIES, class_means=means_of(each)) for at, each in enumerate(rows)]
     sums = Withheld(5 * ROWS, 5, 4000, 0, 5 * ROWS, 5 * ROWS, with_r2(0.93), with_r2(0.86), lead=Paired(10, 1.0))
     assert verdict(sums, None, sites)[:2] == (ships, None if ships else UNCOVERED)
+
+
+def bearings_of(site, sensor=0):
+    """All sensors follow the load, which is higher in a fault. Then one of them also reads a little high."""
+    labels = torch.arange(ROWS) % 2
+    features = normal(site, ROWS, 1) + labels[:, None] - 0.5 + 0.04 * normal(100 + site, ROWS, 16)
+    features[:, sensor] += 0.2 * labels
+    return features, labels
+
+
+@pytest.mark.parametrize(("sensor", "ships"), [(0, True), (1, False)])
+def test_a_fault_that_shows_in_another_small_difference_between_sensors_is_not_the_judges(sensor, ships):
+    sites = [*(standing(bearings_of(site), True) for site in range(3)), standing(bearings_of(3, sensor), False)]
+    assert verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships == ships

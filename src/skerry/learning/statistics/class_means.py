@@ -12,7 +12,7 @@ import torch
 from numpy.typing import NDArray
 
 from skerry.data.batches import IGNORED
-from skerry.formats.class_means import FEATURES, Half, Mean, encode_halves, encode_means
+from skerry.formats.class_means import FEATURES, MOST_CLASSES, Half, Mean, encode_halves, encode_means
 from skerry.learning.retention.odds import labels_in
 from skerry.tasks.scaling.readings import tensors_by_place
 from skerry.tensors.scales import Floats
@@ -21,6 +21,8 @@ MOST_ROWS, MOST_VALUES, MOST_COLUMNS = 4096, 2**20, 4096
 HIDDEN = 128
 FURTHEST = 16.0  # in the fleet's spreads, so that no spike decides a mean
 EXTREME_SHARE = 0.02  # of a half's targets at either end, likewise
+NARROWEST = 0.5  # of the usual column's spread, to which narrower directions are stretched
+CONSTANT = 1e-3  # likewise, under which a direction holds only rounding
 
 Rows = NDArray[np.float32]
 Scales = Callable[[int], Floats | None]  # of the tensor at a place in the batches, if all sites have the same
@@ -63,7 +65,7 @@ class ClassMeans:
         if self._is_suited and self._held and self._seen >= self._encoded_of:
             inputs = self._inputs(rows := self._sample(), scales)
             real = min(1, site_rows / len(rows))  # a loop may noise its rows
-            self._encoded = b"" if inputs is None else self._summed_up(_features(inputs), rows[:, -1], real)
+            self._encoded = b"" if inputs is None else self._summed_up(inputs, rows[:, -1], real)
             self._encoded_of = self._seen
         return self._encoded
 
@@ -73,7 +75,7 @@ class ClassMeans:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._encoded, self._encoded_of = state["encoded"], state["of"]
 
-    def _summed_up(self, features: Floats, targets: Rows, real: float) -> bytes:
+    def _summed_up(self, inputs: Floats, targets: Rows, real: float) -> bytes:
         """That share of the rows are `real` ones."""
 
         def mean_of(chosen: NDArray[np.bool_]) -> Mean:
@@ -81,6 +83,10 @@ class ClassMeans:
 
         labels, held = np.unique(targets, return_counts=True)
         is_low, halves = targets <= labels[np.abs(held.cumsum() - len(targets) / 2).argmin()], b""
+        are_classes = self._may_be_classes and not (self._may_be_quantities and len(labels) > MOST_CLASSES)
+        features = _features(
+            _stretched(inputs, labels.searchsorted(targets) if are_classes else is_low.astype(np.intp))
+        )
         is_hidden = real * min(is_low.sum(), (~is_low).sum()) >= self._least_rows
         if self._may_be_quantities and len(labels) > 2 and is_hidden:
             halves = encode_halves(*(Half(mean_of(each), _usual(targets[each])) for each in (is_low, ~is_low)))
@@ -131,6 +137,23 @@ def _usual(targets: Rows) -> float:
 
 def _room(rows: Rows) -> int:
     return min(MOST_ROWS, MOST_VALUES // int(rows.shape[1]))
+
+
+def _stretched(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
+    """A model can go by a small difference between sensors that move together, so that must move the means too.
+
+    Few rows make some directions narrow by chance, and those stay as they are.
+    """
+    counts, columns = np.bincount(groups), inputs.shape[1]
+    if (free := len(inputs) - np.count_nonzero(counts)) < 2 * columns:
+        return inputs
+    sums = np.stack([np.bincount(groups, column) for column in inputs.T], 1)
+    within = inputs - sums[groups] / counts[groups, None]
+    variances, directions = np.linalg.eigh(within.T @ within / free)
+    usual, spreads = min(1, np.sqrt(np.mean(within**2))), np.sqrt(variances.clip(0)) / (1 - np.sqrt(columns / free))
+    are_narrow = (spreads > CONSTANT * usual) & (spreads < NARROWEST * usual)
+    narrow, more = directions[:, are_narrow], NARROWEST * usual / spreads[are_narrow] - 1
+    return np.asarray(inputs + inputs @ narrow * more @ narrow.T)
 
 
 def _features(inputs: Floats) -> Floats:
