@@ -626,3 +626,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A restart froze the body of a model again](bug-restart-freezes-the-body.md)
 - [The adapters weighed a site by rows that it never drew](bug-adapter-ignores-its-sampler.md)
 - [A site whose faults show in another sensor passed for like the judges](bug-small-signs-pass-for-alike.md)
+- [One `finish` ended every later wait for absent sites](bug-finish-ended-every-wait.md)
+- [A brief fault in the commit left a site out of seven passes in eight](bug-slow-for-good.md)
+- [`doctor` failed a peer that had moved](bug-doctor-and-a-moved-peer.md)

@@ -15,11 +15,18 @@ CERTIFICATE_BYTES = 320
 
 
 def give_order(
-    fleet: Fleet, site: int, cutoff_s: float, *, forged: bool = False, quick: bool = False, gives_up: bool = False
+    fleet: Fleet,
+    site: int,
+    cutoff_s: float,
+    *,
+    forged: bool = False,
+    quick: bool = False,
+    gives_up: bool = False,
+    excused: tuple[int, ...] = (),
 ) -> None:
     """Hand it to one site, if that is running. The real command tells three, so this is the harder case."""
     machine = fleet.machines[site]
-    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE, quick, gives_up)
+    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE, quick, gives_up, excused)
     if not forged:
         fleet.cutoff_s = min(fleet.cutoff_s, cutoff_s)
 

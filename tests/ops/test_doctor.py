@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import os
+import select
 import shutil
 import socket
 import subprocess
@@ -14,7 +15,9 @@ import pytest
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.port import kept_for_node
 from skerry.fleet.bundle import Bundle
+from skerry.net.addresses import Listing
 from skerry.ops.probe import probing
+from skerry.storage.records import Record
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.trainer.sites import free_ports, wait_until
 
@@ -226,3 +229,19 @@ def test_what_would_stop_the_node(project, monkeypatch, fault):
     else:
         monkeypatch.setattr("os.access", lambda path, *_, **__: path != lock)
     assert failures(project.site("north")).keys() == {"node"}
+
+
+def test_doctor_calls_a_peer_where_its_node_has_heard_that_it_moved_to(project):
+    project.provision()
+    bundle = project.bundle("north")
+    bundle.state_dir.mkdir(exist_ok=True)
+    with socket.create_server(("127.0.0.1", 0)) as moved:
+        listing = Listing(time.time() + 1, moved.getsockname())
+        Record(bundle.state_dir / "moves.json", bundle.settings.plan).write({str((bundle.index + 1) % 4): listing})
+        asyncio.run(_probe(bundle))
+        assert select.select([moved], [], [], 0)[0]
+
+
+async def _probe(bundle):
+    async with probing(bundle, 0):
+        pass

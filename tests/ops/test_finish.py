@@ -42,12 +42,12 @@ def test_such_an_order_does_not_keep_a_later_one_from_ending_a_hold(project, mon
 
     async def ask(site, request, kind):
         orders.extend(filter(None, [request.order]))
-        return FinishReply(cutoff_s, cutoff_s + 1, aligning=is_holding, is_holding=is_holding)
+        return FinishReply(cutoff_s, cutoff_s + 1, aligning=is_holding, is_holding=is_holding, absent=(2,))
 
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     for is_holding in (False, True):
         assert not skerry_json("finish", project.observer)["quick"]
-        assert any(order.cutoff_s == cutoff_s for order in orders) == is_holding
+        assert any(order.excused == (2,) for order in orders) == is_holding
 
 
 @pytest.mark.parametrize("is_holding", [False, True])

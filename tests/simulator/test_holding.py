@@ -69,7 +69,7 @@ def test_an_order_that_is_not_quick_lets_the_passes_go_on(own_classes, whole, ce
         trouble.crash(heaviest(fleet), power_loss=True)
         passes = hold(fleet)
         fleet.run_for(20)
-        give_order(fleet, fleet.running()[0].site, fleet.cutoff_s)
+        give_order(fleet, fleet.running()[0].site, fleet.cutoff_s, excused=(heaviest(fleet),))
         fleet.run_for(110)
         assert fleet.annals.most_passes > passes + 2
         run_to(fleet, "aligned")

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from random import Random
 
@@ -31,6 +31,7 @@ class Context:
     random: Random
     tasks: Background
     emit: Emit
+    excused: set[int] = field(default_factory=set, compare=False)  # by the observer: the passes wait for them no more
 
     @cached_property
     def members(self) -> tuple[int, ...]:

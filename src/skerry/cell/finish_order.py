@@ -1,8 +1,8 @@
 """The observer's order to end training early, and how it spreads from neighbour to neighbour.
 
 An order moves the run's cutoff, and a quick one also closes aligning. Of two orders the more drastic wins, and then
-the earlier cutoff, so all sites come to agree. A site that has not heard yet is like one whose clock is slow: it may be
-late for the merge, but it votes as ever.
+the earlier cutoff, and then the one that excuses more sites, so all sites come to agree. A site that has not heard yet
+is like one whose clock is slow: it may be late for the merge, but it votes as ever.
 
 A site tells each neighbour until that neighbour has answered. One that loses the order with its disk greets its
 neighbours without `Standing.has_order`, and is told again.
@@ -12,7 +12,7 @@ without this site. So it does obey once half of its cell, or neighbours in most 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 import msgspec
@@ -57,17 +57,18 @@ class FinishOrder:
             self._untold.add(peer)
             self._context.tasks.spawn(self._keep_telling(peer))
 
-    async def answer(self, peer: int, request: Finish, *, is_holding: bool) -> FinishReply:
+    async def answer(self, peer: int, request: Finish, *, held_for: Collection[int]) -> FinishReply:
         if request.order:
             if not (self._is_genuine(request.order) or self._is_fleets(peer, request.order)):
                 raise Refusal("the order was not signed for this run with the observer's present key")
             await self._take(request.order)
         clock, standing = self._clock, self._context.peers.standing
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
-        down = (member for member in self._context.members if not self._context.peers.is_up(member))
+        down = [member for member in self._context.members if not self._context.peers.is_up(member)]
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
-        quick, has_order = self.quick.is_set(), standing.has_order
-        return FinishReply(clock.cutoff_s, elapsed_s, aligning, quick, awaited, self.readiness(), is_holding, has_order)
+        stage = clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness()
+        absent = tuple(sorted({*held_for, *down, *self._context.excused}))
+        return FinishReply(*stage, bool(held_for), standing.has_order, absent)
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""
@@ -84,7 +85,7 @@ class FinishOrder:
         """The same order by a new key does too, since every site takes that one."""
         if (held := self._order) is None:
             return True
-        new, old = ((not each.gives_up, not each.quick, each.cutoff_s) for each in (order, held))
+        new, old = ((not each.gives_up, not each.quick, each.cutoff_s, -len(each.excused)) for each in (order, held))
         return new < old or (new == old and self._is_genuine(order) and not self._is_genuine(held))
 
     async def _take(self, order: Order) -> None:
@@ -97,6 +98,7 @@ class FinishOrder:
 
     def _obey(self, order: Order) -> None:
         self._order, peers = order, self._context.peers
+        self._context.excused.update(order.excused)
         self._clock.advance_cutoff(order.cutoff_s)
         if order.quick:
             self.quick.set()

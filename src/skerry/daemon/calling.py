@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.daemon.folder import StateFolder
 from skerry.daemon.inspection import PULSE, read_answer, readable
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
@@ -22,6 +23,7 @@ from skerry.net.addresses import AddressBook
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
 from skerry.net.transport import Handler, Parcel, Refusal, Replaced, Transport, Unreachable
+from skerry.storage.records import Record
 from skerry.waiting import now
 
 CALL_BACK = Inspect("call_back")
@@ -105,7 +107,7 @@ async def calling(
 ) -> AsyncIterator[Caller]:
     """With a handler, also listens on the bundle's own address. `index` is claimed in place of the bundle's."""
     index = bundle.index if index is None else index
-    addresses = addresses or listed_addresses(bundle)
+    addresses = addresses or known_addresses(bundle)
     identity = Identity.load(bundle.identity_dir)
     transport = TcpTransport(
         bundle.plan, index, addresses, identity, unheard, listen=handler is not None, only_looks=only_looks
@@ -117,8 +119,10 @@ async def calling(
         await transport.close()
 
 
-def listed_addresses(bundle: Bundle) -> AddressBook:
-    return AddressBook(bundle.addresses, bundle.settings.written_unix_s)
+def known_addresses(bundle: Bundle, *, is_node: bool = False) -> AddressBook:
+    """Only the node writes to its state."""
+    record = Record(StateFolder(bundle.state_dir).moves, bundle.settings.plan)
+    return AddressBook(bundle.addresses, bundle.settings.written_unix_s, record, may_write=is_node)
 
 
 async def call_back(bundle: Bundle, addresses: AddressBook, meter: Meter, peer: int) -> bytes:

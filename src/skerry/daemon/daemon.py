@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from skerry import linux
 from skerry.budget.meter import Purpose
 from skerry.daemon import trainer_messages as messages
-from skerry.daemon.calling import CALL_BACK, call_back
+from skerry.daemon.calling import CALL_BACK, call_back, known_addresses
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.earlier_runs import earlier_handlers
 from skerry.daemon.event_log import EventLog
@@ -44,7 +44,6 @@ from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.formats.site_model import SiteModel
 from skerry.formats.status import Waiting
-from skerry.net.addresses import AddressBook
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
@@ -52,7 +51,6 @@ from skerry.net.tls.generations import Generations, with_earlier_retirements
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.net.tls.signatures import is_genuine
 from skerry.net.transport import Refusal
-from skerry.storage.records import Record
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, change, race
 
@@ -105,7 +103,7 @@ class Daemon:
         records = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.generations.name}")
         identity = with_earlier_retirements(Identity.load(bundle.identity_dir), records)
         written_unix_s = bundle.settings.written_unix_s
-        self._addresses = AddressBook(bundle.addresses, written_unix_s, Record(folder.moves, bundle.settings.plan))
+        self._addresses = known_addresses(bundle, is_node=True)
         transport = TcpTransport(
             plan,
             index,

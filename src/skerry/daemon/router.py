@@ -119,8 +119,9 @@ class Router:
             case m.ClockMoved():
                 self._member.doubt_clock()
             case m.Finish():
-                is_holding = any(each.what == HELD for each in self._merge.waiting())
-                return await self._order.answer(peer, request, is_holding=is_holding)
+                names = {name for each in self._merge.waiting() if each.what == HELD for name in each.sites}
+                held_for = [index for index, site in enumerate(self._context.plan.sites) if site.name in names]
+                return await self._order.answer(peer, request, held_for=held_for)
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():

@@ -227,6 +227,7 @@ class Order(Message, frozen=True):
     signature: bytes
     quick: bool = False  # and to close aligning at once
     gives_up: bool = False  # and to seal without the passes that no trainer has written
+    excused: tuple[Count, ...] = ()  # the sites for which the passes wait no more
 
 
 class Finish(Message, frozen=True, tag=22):
@@ -247,6 +248,7 @@ class FinishReply(Message, frozen=True):
     readiness: Readiness = "ready"
     is_holding: bool = False  # its passes wait for absent sites
     has_order: bool = False
+    absent: tuple[Count, ...] = ()  # those that it waits for, the members that are down, and those already excused
 
 
 class Survey(Message, frozen=True, tag=12):

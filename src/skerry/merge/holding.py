@@ -37,14 +37,21 @@ def spare_s(room_s: float, needed_s: float, held_s: float) -> float:
 class Stakes:
     """What each site has put into the average: its weight, and its mix of classes if that is known."""
 
-    def __init__(self, schedule: AlignSchedule, weights: Mapping[int, int], classes: Mapping[int, bytes]) -> None:
-        self._weights, self._classes = weights, classes
+    def __init__(
+        self,
+        schedule: AlignSchedule,
+        weights: Mapping[int, int],
+        classes: Mapping[int, bytes],
+        excused: Collection[int] = (),
+    ) -> None:
+        self._weights, self._classes, self._excused = weights, classes, excused
         self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
 
     def wait_s(
         self, away: Collection[int], left_s: float, spare_s: float, held_s: float, among: Iterable[int] = ()
     ) -> float:
         """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
+        away = [site for site in away if site not in self._excused]
         classes, rows = self._shares(away, SOLE_SHARE)
         is_vital = rows > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights)
         if is_vital or classes > OWN_CLASSES:
@@ -89,18 +96,14 @@ class Holding:
 
     def begin(self, records: Collection[Record]) -> None:
         weights, classes = {each.site: each.weight for each in records}, {each.site: each.classes for each in records}
-        self.stakes, self._began_at = Stakes(self._schedule, weights, classes), now()
-
-    @property
-    def is_called_off(self) -> bool:
-        """By an order that has not moved the cutoff, and so was given for this."""
-        return self._context.peers.standing.has_order and self._clock.cutoff_s == self._context.plan.cutoff_s
+        self.stakes, self._began_at = Stakes(self._schedule, weights, classes, self._context.excused), now()
 
     def left_s(self) -> float:
-        """Until the seal must begin its own wait for the absent. Any order to finish asks for the result now."""
+        """Until the seal must begin its own wait for the absent. An order that excuses nobody asks to end now."""
         context, plan = self._context, self._context.plan
         elapsed_s = max(self._clock.elapsed_s(), plan.cutoff_s + now() - self._began_at)  # if the clock is far behind
-        return 0.0 if context.peers.standing.has_order else plan.duration_s - elapsed_s - 2 * context.grace_s
+        is_hurried = self._clock.cutoff_s < plan.cutoff_s or (context.peers.standing.has_order and not context.excused)
+        return 0.0 if is_hurried else plan.duration_s - elapsed_s - 2 * context.grace_s
 
     def waiting(self, away: Iterable[int]) -> Waiting:
         return Waiting(HELD, self._context.names(sorted(away)))

@@ -23,9 +23,16 @@ class Listing(NamedTuple):
 
 
 class AddressBook:
-    def __init__(self, addresses: Sequence[Address], written_unix_s: float, record: Record | None = None) -> None:
+    def __init__(
+        self,
+        addresses: Sequence[Address],
+        written_unix_s: float,
+        record: Record | None = None,
+        *,
+        may_write: bool = True,
+    ) -> None:
         self._listed = [Listing(written_unix_s, address) for address in addresses]
-        self._record, self._is_recorded = record, True
+        self._record, self._is_recorded = record if may_write else None, True
         self._moves: dict[int, Listing] = {}
         self._answered: dict[int, Address] = {}
         if record:

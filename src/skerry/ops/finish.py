@@ -5,6 +5,7 @@ import logging
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 import msgspec
 
@@ -26,7 +27,6 @@ log = logging.getLogger(__name__)
 
 ENOUGH_SITES, WITNESSES = 3, 6
 FIRST_BATCH = 4  # each later batch of sites is twice as large
-JUST_BEFORE_S = 0.001  # the cutoff of a late order. With the plan's own, the passes would wait for nobody
 _CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
 _UNTRAINED = (
     "no site that answers has trained yet, so the run would end without a model. "
@@ -73,7 +73,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
             replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
             return {site: reply for site, reply in replies if reply}
 
-        ordered, order, is_untrained, is_holding = None, None, False, False
+        ordered, order, is_untrained, excused = None, None, False, set[int]()
         for batch in _batches(len(plan.sites)):
             if ordered is None:
                 replies = await ask(batch, None)
@@ -97,16 +97,17 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     raise BadInput(_TOO_SOON)
                 quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
-                    cells = await ask(_of_each_cell(plan), None) if known_s == plan.cutoff_s else {}
+                    cells = await ask(_of_each_cell(plan), None)
                     is_holding = any(reply.is_holding for reply in cells.values())
+                    excused = {site for reply in (replies | cells).values() for site in reply.absent if is_holding}
                     has_order = any(reply.has_order for reply in (replies | cells).values())
                     is_first = known_s == plan.cutoff_s and not has_order and plan.digest not in _noted(bundle)
                     quick = is_first and not is_holding
                     log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _ALIGNS_ON)
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
-                cutoff_s = min(known_s, soon_s, plan.cutoff_s - JUST_BEFORE_S * (not is_aligning))
-                ordered = Ordered(cutoff_s, elapsed_s, soon_s < known_s, [], quick, merge_s)
-                order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick, gives_up=gives_up)
+                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
+                sign = partial(sign_order, bundle.identity_dir, plan.digest, ordered.cutoff_s)
+                order = sign(quick=quick, gives_up=gives_up, excused=tuple(sorted(excused)))
                 batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
             if len(ordered.told) >= ENOUGH_SITES:

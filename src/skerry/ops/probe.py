@@ -20,7 +20,7 @@ from importlib.metadata import version
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
-from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling, listed_addresses
+from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling, known_addresses
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.inspection import PULSE, ParentStock, Pulse, pulse, readable, torch_version
 from skerry.daemon.parent import planned_spare_bytes, stock_of
@@ -85,7 +85,7 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
 
 class _Probe:
     def __init__(self, bundle: Bundle, wait_s: float) -> None:
-        self._bundle, self._addresses = bundle, listed_addresses(bundle)
+        self._bundle, self._addresses = bundle, known_addresses(bundle)
         is_site = bundle.index != OBSERVER
         self._parent = stock_of(bundle, planned_spare_bytes(bundle.plan, bundle.index)) if is_site else ParentStock()
         self._deadline = time.monotonic() + wait_s

@@ -102,7 +102,7 @@ class Part:
 
     def hold_s(self, away: Collection[int], so_far_s: float = 0, among: Iterable[int] = ()) -> float:
         """For how much longer the passes may be held for these sites."""
-        if self.is_closing or self.holding.is_called_off or not away:
+        if self.is_closing or not away:
             return 0.0
         held_s = self.held_s + so_far_s
         return self.holding.stakes.wait_s(away, self.holding.left_s(), self._spare_s(held_s), held_s, among)
@@ -279,10 +279,13 @@ class Attendance:
         return self._wait_for_many_s() > 0
 
     def _wait_for_many_s(self) -> float:
+        return max(0, max(map(self._part.awaited_until, self.missed()), default=-math.inf) - now())
+
+    def missed(self) -> frozenset[int]:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
         end = self._log.end
-        missed = () if end.is_churning or end.awaited else self._log.missed(end) - end.excused
-        return max(0, max(map(self._part.awaited_until, missed), default=-math.inf) - now())
+        missed = () if end.is_churning or end.awaited else self._log.missed(end) - end.excused - self._context.excused
+        return frozenset(site for site in missed if self._part.awaited_until(site) > now())
 
     def _roll_call_s(self) -> float:
         has_handover = self._turn.number > 0 and self._log.end.progress < 1
@@ -346,11 +349,8 @@ class Attendance:
         return not self._part.has_average or room_bytes >= max(amount, self._schedule.pass_bytes)
 
     def _is_slow(self) -> bool:
-        """A link that was slow in the commit may be sound again, so that counts only while few are slow."""
-        peers, end = self._context.peers, self._log.end
-        is_past = end.had_many_slow and self._part.has_average
-        was_slow = peers.standing.slow and not peers.standing.late and not is_past
-        is_slow = (self.fetched_slowly and not end.is_churning) or was_slow or peers.is_own_link_slow()
+        end = self._log.end
+        is_slow = (self.fetched_slowly and not end.is_churning) or self._context.peers.is_own_link_slow()
         return (self.is_fetching and not end.is_roll_call) or (is_slow and not self._is_worth_the_wait())
 
     def _is_worth_the_wait(self) -> bool:

@@ -50,7 +50,6 @@ class Position:
     slow: frozenset[int] = frozenset()  # that relay nothing and seldom add, for one of the next two reasons
     slow_links: frozenset[int] = frozenset()
     saving: tuple[int, ...] = ()  # that are short of bytes, in the order in which they said so
-    had_many_slow: bool = False  # links: too many to be spared
     length: int = 0  # the passes that the turn will have made, by the last round
     broken: frozenset[Link] = frozenset()
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
@@ -186,7 +185,7 @@ class Log:
         absent = _changed(end.absent, [each.back for each in totals], [leavers, *(each.leaving for each in totals)])
         toggled = {site for each in totals for site in each.slow}
         slow_links = end.slow_links ^ toggled if toggled else end.slow_links
-        if are_many_slow := len(slow_links & lit) > MOST_SLOW_SHARE * len(lit):
+        if len(slow_links & lit) > MOST_SLOW_SHARE * len(lit):
             slow_links -= lit
         toggled = {site for each in totals for site in each.saving}
         saving = *(site for site in end.saving if site not in toggled), *sorted(toggled.difference(end.saving))
@@ -205,7 +204,6 @@ class Log:
             slow_links=slow_links,
             saving=saving,
             length=end.tries + min(total.left for total in totals),
-            had_many_slow=end.had_many_slow or are_many_slow,
             broken=end.broken ^ links if links else end.broken,
             spent=_changed(end.spent, [], [each.leaving for each in totals]),
             adders=end.adders if adders == end.adders else adders,

@@ -186,8 +186,8 @@ class Align:
         end, what = own.log.end, f"turn {turn.number + 1}"
         if (blockers := self._blockers()) is not None:
             waiting.append(Waiting(f"the hand-over for {what}", context.names(blockers)))
-        if end.awaited:
-            waiting.append(self._holding.waiting(end.awaited))
+        if absent := end.awaited or (own.attendance.missed() if end.is_roll_call else ()):
+            waiting.append(self._holding.waiting(absent))
         if own.is_behind():
             fellows = context.names(site for site in context.members if site != context.me)
             waiting.append(Waiting(f"a member that has the passes of {what} that it missed", fellows))
@@ -198,7 +198,7 @@ class Align:
         elif end.waits and end.lacks_trainers:
             what = f"trainers that can {'write the result of' if end.progress >= 1 else 'go on with'} the passes"
             waiting.append(Waiting(what, context.names(sorted(own.log.lit))))
-        elif end.waits > 1 and not end.awaited:
+        elif end.waits > 1 and not absent:
             unready = context.names(sorted(own.log.lit - end.adders))
             waiting.append(Waiting(f"more members to be there and ready, for {what}", unready))
         return waiting

@@ -98,14 +98,14 @@ class Watch:
     async def _sleep(self, duration_s: float) -> bool:
         """Returns whether an outage has ended, or a warning or an order has come, which cuts a long sleep short."""
         peers, part = self._context.peers, self._part
-        warned = self._batons.warned
-        before = (peers.recovered_at, warned.times_fired), (part.is_closing, peers.standing.has_order)
+        warned, excused = self._batons.warned, self._context.excused
+        before = (peers.recovered_at, warned.times_fired), (part.is_closing, peers.standing.has_order, len(excused))
         least_s = LEAST_PATIENCES * self._context.patience_s
         deadline = now() + (min(duration_s, 2 * least_s) if part.is_closing and not self.waiting else duration_s)
         await asyncio.sleep(min(least_s, deadline - now()))
 
         def has_news() -> bool:
-            is_ordered = (part.is_closing, peers.standing.has_order) != before[1]
+            is_ordered = (part.is_closing, peers.standing.has_order, len(excused)) != before[1]
             return (self.waiting is not None and (peers.recovered_at, warned.times_fired) != before[0]) or is_ordered
 
         return await until(

@@ -64,8 +64,6 @@ class Hold:
         return absences.held(stakes, course, now() - began)
 
     def _wait_s(self, course: Course, so_far_s: float = 0) -> float:
-        if self._holding.is_called_off:
-            return 0.0
         course = replace(course, held_s=course.held_s + so_far_s)
         return absences.wait_s(self._plan, self._holding.stakes, course, self._holding.left_s(), self._ending_s)
 

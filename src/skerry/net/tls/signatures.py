@@ -13,13 +13,20 @@ from skerry.net.tls.identity import FIRST_GENERATION, KEY_FILE, OBSERVER_NAME, I
 
 
 def sign_order(
-    identity_dir: Path, plan_digest: str, cutoff_s: float, *, quick: bool = False, gives_up: bool = False
+    identity_dir: Path,
+    plan_digest: str,
+    cutoff_s: float,
+    *,
+    quick: bool = False,
+    gives_up: bool = False,
+    excused: tuple[int, ...] = (),
 ) -> Order:
     pem = (identity_dir / KEY_FILE).read_bytes()
     key = load_pem_private_key(pem, None)
     assert isinstance(key, Ed25519PrivateKey)
     certificate = x509.load_pem_x509_certificate(pem).public_bytes(Encoding.DER)
-    return Order(cutoff_s, certificate, key.sign(_signed_text(plan_digest, cutoff_s, quick, gives_up)), quick, gives_up)
+    order = Order(cutoff_s, certificate, b"", quick, gives_up, excused)
+    return msgspec.structs.replace(order, signature=key.sign(_signed_text(plan_digest, order)))
 
 
 def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generation: int | None = None) -> bool:
@@ -32,7 +39,7 @@ def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generat
         certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(identity.authority_pem.encode()))
         if not isinstance(key := certificate.public_key(), Ed25519PublicKey):
             return False
-        key.verify(order.signature, _signed_text(plan_digest, order.cutoff_s, order.quick, order.gives_up))
+        key.verify(order.signature, _signed_text(plan_digest, order))
         name, generation = named_in(certificate)
     except (ValueError, TypeError, InvalidSignature):
         return False
@@ -41,6 +48,6 @@ def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generat
     )
 
 
-def _signed_text(plan_digest: str, cutoff_s: float, quick: bool, gives_up: bool) -> bytes:
-    command = "skerry finish" + " --quick" * quick + " --give-up" * gives_up
-    return msgspec.msgpack.encode((command, plan_digest, float(cutoff_s)))
+def _signed_text(plan_digest: str, order: Order) -> bytes:
+    command = "skerry finish" + " --quick" * order.quick + " --give-up" * order.gives_up
+    return msgspec.msgpack.encode((command, plan_digest, float(order.cutoff_s), *order.excused))

@@ -1,0 +1,43 @@
+"""`finish` lets the passes go on without the sites that are away, and without no others."""
+
+import pytest
+
+from simulator.orders import give_order
+from simulator.plans import planned_passes
+from skerry.merge.holding import HELD, Stakes
+from tests.simulator.telling import status
+from tests.simulator.test_ending import KINDS, fleet_of, make_passes, waits
+from tests.simulator.test_holding import hold, own_classes  # noqa: F401
+
+
+@KINDS
+@pytest.mark.usefixtures("own_classes")
+def test_the_passes_still_wait_for_a_site_that_leaves_after_the_order(whole, cells):
+    with fleet_of(whole, cells, size=5, spare_models=1) as (fleet, trouble):
+        witness, dead, later = fleet.plan.cells[0][:3]
+        make_passes(fleet, 2)
+        returns = [trouble.crash(dead, power_loss=True)]
+        passes = hold(fleet)
+        give_order(fleet, witness, fleet.cutoff_s, excused=(dead,))
+        make_passes(fleet, passes + 2)
+        assert fleet.now_s < fleet.plan.duration_s - 600
+        returns.append(trouble.go_offline(later))
+        fleet.run_for(400)
+        assert HELD in waits(fleet) and fleet.annals.most_passes < planned_passes(fleet.plan) - 4
+        for come_back in returns:
+            come_back()
+
+
+def test_the_wait_for_many_sites_is_named_and_ended_like_any_other(monkeypatch):
+    monkeypatch.setattr(Stakes, "wait_s", lambda *_: 0.0)  # as in a run with no time to spare
+    with fleet_of(False, 1, size=5) as (fleet, trouble):
+        make_passes(fleet, 2)
+        returns = [trouble.crash(site, power_loss=True) for site in (3, 4)]
+        fleet.run_for(60)
+        passes = fleet.annals.most_passes
+        assert [wait.sites for wait in status(fleet, 0).waiting if wait.what == HELD] == [("site-3", "site-4")]
+        give_order(fleet, 0, fleet.cutoff_s, excused=(3, 4))
+        fleet.run_for(60)
+        assert fleet.annals.most_passes > passes + 2
+        for come_back in returns:
+            come_back()
