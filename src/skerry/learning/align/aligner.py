@@ -15,9 +15,9 @@ from torch import Tensor, nn
 
 from skerry.fleet.cells import CELL_SIZE
 from skerry.formats.align import AlignPlan, Turn, TurnReport
-from skerry.learning.align.judge import AVERAGE, JUDGE_EVERY, START, Losses
+from skerry.learning.align.judge import JUDGE_EVERY, Losses
 from skerry.learning.align.remainders import Remainders
-from skerry.learning.align.shared import CONSENT, Handover, SharedModel, size_of
+from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
 from skerry.learning.align.slices import deal, gather
 from skerry.learning.influence.gauge import FIRST_LOSS, logarithm
 from skerry.learning.influence.readings import PassGauge
@@ -59,7 +59,6 @@ class Aligner:
         seed: int,
         sites: int = 0,
         pretrained: bool = False,
-        scores_parent: bool = False,
         unmoved: Collection[str] = (),
         shared: SharedModel | None = None,
     ) -> None:
@@ -68,7 +67,6 @@ class Aligner:
         self._shared = shared or SharedModel(
             plan, model, average, initial, seed, sites=sites, pretrained=pretrained, unmoved=unmoved
         )
-        self._has_nothing_new = None if scores_parent else False  # withheld rows may have trained the parent
         self._remainders: Remainders | None = None
         self._sent: list[bytes] = []
         self._has_sent_gradients = self._has_sent_reading = False
@@ -162,12 +160,6 @@ class Aligner:
                 with shared.evaluating(each):
                     yield each
 
-    def try_parent(self, has_nothing_new: Callable[[], bool]) -> None:
-        """Asks once, while the model holds the parent. The closing goes back to that only if every site says so."""
-        if self._has_nothing_new is None and self._shared.may_go_back:
-            with self._shared.evaluating(START):
-                self._has_nothing_new = has_nothing_new()
-
     def add_withheld_loss(self, of_pass: int, total: float, rows: int) -> None:
         if rows and not self._shared.has_exploded:
             self._withheld_losses[of_pass] = total / rows
@@ -191,7 +183,7 @@ class Aligner:
         values = self._remainders.values(self._gradients, self._gradient_rows)
         self._gradients = {}
         if shared.is_judged:
-            exact = [self._with_reading(np.array([*self._losses(withheld_loss), *self._consent()], np.float32))]
+            exact = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))]
         else:
             exact = [shared.ranges.take(shared.notes.steps)]
         addends = self._sent = deal(exact, values, self._rows, size)
@@ -247,13 +239,6 @@ class Aligner:
         """What a fault has left in the remainders could fill a hundred passes."""
         if self._remainders and self._gauge.is_correcting and not was_correcting:
             self._remainders = Remainders(self._shared.descent, self._plan.settings.kept)
-
-    def _consent(self) -> list[float]:
-        """To going back: the parent's lead over the present weights, and a count of this site."""
-        if not self._shared.may_go_back:
-            return []
-        now, parent = (self._withheld_losses.get(each, math.nan) for each in (self.round, START))
-        return [now - parent, CONSENT / self._rows] if self._has_nothing_new and abs(now - parent) < LARGEST else [0, 0]
 
     def _losses(self, withheld_loss: WithheldLoss | None) -> Losses:
         shared, losses = self._shared, Losses(sites=1 / self._rows)

@@ -10,7 +10,6 @@ JUDGE_EVERY = 8
 ENOUGH = 0.95  # of the largest gain: withheld rows are few, so a later pass that comes this near is taken as better
 DOUBT = 0.35  # of the loss: a small fleet that knows its rows by heart can gain this by forgetting a lost site
 FALLING = 0.1  # of the loss, gained in the second half of a turn
-AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 ENDING = 0.97  # from this share of a turn on, every pass is judged
 
 
@@ -56,9 +55,7 @@ class Judge:
     @property
     def is_falling(self) -> bool:
         midway = max([0.0, *self._gains[: len(self._gains) // 2 + 1]])
-        if self.loss_in is None or self.best_pass == START:
-            return False
-        return self.best_gain - midway > FALLING * abs(self.loss_in - self.best_gain)
+        return self.loss_in is not None and self.best_gain - midway > FALLING * abs(self.loss_in - self.best_gain)
 
     def measure(self, turn: Losses) -> None:
         """Only at weights that suit the members no better than any other sites."""
@@ -66,13 +63,6 @@ class Judge:
             fresh = 0.5 if self.withheld else 1
             self.training += (turn.training / turn.has_training - self.training) * fresh
             self.withheld += (turn.withheld / turn.has_withheld - self.withheld) * fresh
-
-    def keeps_parent(self, lead: float) -> bool:
-        """Just after `keeps`. `lead` is the parent's over the present weights."""
-        if self.gain + lead > self.best_gain:
-            self.best_pass, self.best_gain = START, self.gain + lead
-            self._most_gain = max(self._most_gain, self.best_gain)
-        return self.best_pass == START
 
     def keeps(self, passes: int, turn: Losses, *, lacks_a_site: bool = False) -> bool:
         """Whether the weights after this many passes are the best so far. With nothing to judge by, the last are."""

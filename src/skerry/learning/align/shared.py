@@ -14,7 +14,7 @@ from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.formats.layout import Layout
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.descent import Descent
-from skerry.learning.align.judge import AVERAGE, ENDING, JUDGE_EVERY, START, Judge, Losses
+from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.ranges import Ranges
 from skerry.learning.align.slices import gather
@@ -27,7 +27,7 @@ from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 
-CONSENT = -1e6  # of one site. Passes that 0.10.0 stored have a reading in its place, which is never like that
+AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 WARM_UP_STEPS = 8
 BLIND_PASSES = 6000  # where no withheld rows can stop the passes, rates stay as low as in a run of this many
 MOST_GROWTH = 10.0  # of the weights' norm, by what a task's code writes into them
@@ -112,11 +112,6 @@ class SharedModel:
         """Whether this pass carries withheld losses."""
         is_ending = self._progress >= ENDING or self.round + 1 >= self.turn.passes
         return not (self.done or self.notes.is_surveying) and (self._turn_steps % JUDGE_EVERY == 0 or is_ending)
-
-    @property
-    def may_go_back(self) -> bool:
-        """To the parent. On few rows with nothing new, training only harms a good one."""
-        return self._is_pretrained and self.turn.is_closing and self.is_judged
 
     @property
     def has_exploded(self) -> bool:
@@ -211,7 +206,7 @@ class SharedModel:
         judge, is_closing = self.judge, self.turn.is_closing
         loss_out = None if judge.loss_in is None else judge.loss_in - (judge.best_gain if is_closing else judge.gain)
         losses, adjusts = (judge.average_loss, judge.loss_in, loss_out), bool(self.notes.adjusts)
-        undone = max(0, self.round - 1 - max(0, judge.best_pass)) if is_closing and judge.loss_in is not None else 0
+        undone = max(0, self.round - 1 - judge.best_pass) if is_closing and judge.loss_in is not None else 0
         return TurnReport(
             self.round, self.weight, *losses, judge.earlier[0], judge.earlier[1], judge.is_falling, adjusts, undone
         )
@@ -264,11 +259,6 @@ class SharedModel:
                 self._best[name].copy_(weights)
         if not self.is_judged:
             self.ranges.follow(self.notes.steps, means.exact[0])
-        if self.may_go_back and losses.has_withheld:
-            lead, consents, *_ = *means.exact[0][len(losses) :].tolist(), 0, 0
-            if round(consents * means.weights[0] / CONSENT) == self._sites > 0 and self.judge.keeps_parent(lead):
-                for name in self._best.keys() & self._initial.keys():
-                    self._best[name].copy_(to_torch(self._initial[name]).view_as(self._best[name]))
         self.notes.steps += 1
         share, pace, overfit = (turn.end - turn.start) / turn.passes, self._pace(progress), self._overfit
         self.descent.step(means.rounded, pace, max(1 / share, BLIND_PASSES * self.judge.is_blind))

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import islice
 from typing import Any
 
@@ -30,7 +30,6 @@ from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
-from skerry.learning.align.news import has_nothing_new
 from skerry.learning.gradient_mean import are_finite
 from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
@@ -89,10 +88,6 @@ class TaskGradients:
         self.shift.tell(aligner)
         with suppress(Exception):  # the batches below report what is wrong with the task
             aligner.expect_classes(self.objective.kind in ("classes", "flags"))
-            if not self.is_stream:
-                aligner.try_parent(
-                    partial(has_nothing_new, self._model, self.objective, self.training_rows, self._batch_rows)
-                )
         count, rows = self.batching(wanted)
         if self._batches is None or self._rows != rows:
             self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)

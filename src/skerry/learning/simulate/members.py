@@ -76,10 +76,7 @@ class Members:
             pretrained=bool(trial.init_from),
             unmoved=unmoved,
         )
-        is_fresh = not setup.real  # a forecast draws its own cut, from rows that may have trained the parent
-        new_aligner = partial(
-            Aligner, plan, model, self._average, initial, seed=0, scores_parent=is_fresh, shared=shared
-        )
+        new_aligner = partial(Aligner, plan, model, self._average, initial, seed=0, shared=shared)
         self._deaths, workers = deaths_of(trial, random.Random(trial.seed)), min(trial.workers, trial.sites)
         self._members: list[Member] = []
         self._cells: list[dict[int, Member]] = []

@@ -24,7 +24,6 @@ from skerry.trainer.aligning.judging import Gradients, judge
 from skerry.trainer.aligning.loop_outputs import Hook
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
-from skerry.trainer.scoring import scores_parent
 from skerry.trainer.stored_record import read_record, write_record
 from skerry.trainer.trainee import Trainee
 from skerry.whole.contradiction import Finding, Fit
@@ -154,7 +153,6 @@ class Follower:
             seed=plan.seed,
             sites=len(plan.sites),
             pretrained=plan.parent is not None,
-            scores_parent=scores_parent(self._bundle),
             unmoved=unmoved_in(self._bundle),
         )
 
