@@ -29,3 +29,21 @@ A parent that was trained to count all classes alike has more false alarms than 
 A tester once saw a new class stay at a recall of 1.6 with gossip off. Three months of [the table](table-of-months.md) did not repeat that on 0.9.0. By reading, a site without gossip takes any class that it lacks for absent, and holds it down if made rows reach it.
 
 Reading the fleet's classes from the average's manifest was tried, and undone. That record takes a loop's integer flags for the classes 0 and 1, so an absent flag 0 seemed common, and the table lost it: 99 to 40. The record must be mended first.
+
+## Further tries
+
+These were for three open bugs: the overlap above, a new fault that is learned worse while another is kept, and spikes that are taken for a kept fault. One run each, of those bugs' tests:
+
+| Change | Healthy rows, from 69.4 | The fault that overlaps, from 94.5 | A new fault: 96.5 without keeping | Spikes called healthy |
+| --- | --- | --- | --- | --- |
+| **Shipped** | 97.9 | 87.7 | 93.2 | 0 |
+| Made rows aim 3 higher, for 1 | 97.7 | 87.7 | 92.5 | 0 |
+| Keeping weighs 0.4, for 0.14 | 96.1 | 90.3 | 93.0 | 0 |
+| It weighs 0.05 | 98.7 | 85.0 | 93.7 | 0 |
+| Its gradient is bounded at 0.3, for 0.75 | 98.0 | 87.6 | 93.6 | 0 |
+| A third of the defence against a push | 98.0 | 87.6 | 93.7 | 0 |
+| Its part that opposes the task's gradient is removed | 98.4 | 86.3 | 94.2 | 0 |
+| No resistance to spikes | 98.0 | 87.5 | 93.2 | 0 |
+
+None shipped. In the overlap each only moves the threshold: 2.6 points of a fault in 1% of the rows cost 1.8 of the healthy 97%, which leaves accuracy about 3 below plain training.
+The projection passes the new fault's test by taking more from the overlapping one than it gains.

@@ -369,3 +369,43 @@ def test_spikes_whose_gradients_are_clipped_do_not_weaken_the_keeping():
 def test_healthy_rows_with_such_spikes_raise_no_alarm():
     model, rows = spiky_month(4), torch.randn(500, 16) + 1e5 * (torch.arange(16) < 4)  # in all of that fault's sensors
     assert (model(rows).argmax(1) == 0).float().mean() > 0.9
+
+
+UNRECORDED = pytest.param(
+    Taught(), id="plain", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it seems spare")
+)
+
+
+@pytest.mark.parametrize("taught", [Taught((0.85, *LAST_MONTH), (25_000, 1500, 1500, 1500, 0)), UNRECORDED])
+def test_a_recorded_fault_is_kept_although_no_made_row_reaches_it(monkeypatch, taught):
+    monkeypatch.setattr("skerry.learning.retention.made_rows.STEPS", 0)
+    model = child_of(parent := parent_of("classes"))
+    vars(model)["_skerry_keeper"].census = Census(ROWS, 1, taught)
+    assert all(recalls(train(model, "classes", THIS_MONTH))[[1, 3]] > recalls(parent)[[1, 3]] - 5)
+
+
+class Summed(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table, self.layers = nn.Parameter(0.1 * torch.randn(8, 64)), dense(5)
+
+    def forward(self, readings, codes):
+        coded = torch.einsum("rc,cw->rw", functional.one_hot(codes, 8).float(), self.table)
+        return self.layers[1:](self.layers[0](readings) + coded)
+
+
+def test_a_fault_that_only_a_code_shows_is_kept_where_that_enters_by_einsum():
+    def coded(count, shares):
+        readings, labels = draw(count, shares)
+        readings[labels == 1, :4] -= 3
+        return readings, torch.randint(7, (count,)).where(labels != 1, 7), labels
+
+    def trained(model, shares, steps):
+        recipe = Recipe(model, None, pretrained=True)
+        for step in range(steps):
+            recipe.step(coded(32, shares), step / steps)
+        return model
+
+    torch.manual_seed(0)
+    model = trained(child_of(trained(Summed(), LAST_MONTH, 800)), THIS_MONTH, STEPS)
+    assert (model(*coded(1000, [1.0, 0, 0, 0])[:2]).argmax(1) == 1).float().mean() > 0.95

@@ -1,6 +1,7 @@
 """`init_from` goes on from what its file computes, also once that was saved again or the model has grown."""
 
 import math
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -17,7 +18,7 @@ from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
 from skerry.tasks.lineage import parent
 from skerry.tasks.loading import Task
 from skerry.tasks.model import _described, initial_model, layout_of, parent_of, restore, state_of
-from skerry.tasks.scaling.units import in_parents_units
+from skerry.tasks.scaling.units import are_stale, in_parents_units
 from skerry.tensors.scales import fold
 from skerry.trainer.proof import is_better_unscaled, sampled
 from tests.tasks.test_scaling import converted, rows, train, worst_r2
@@ -77,6 +78,22 @@ def test_a_file_without_scales_stays_in_its_units_where_no_rows_can_be_read(trai
 def test_and_a_site_then_refuses_to_ruin_it(trained):
     model, task, data = initial_model(task_of(has_rows=False), 0, trained.path), task_of(), Rows(*flat_rows(2000, 0))
     with pytest.raises(BadInput, match="the parent's layers got no scales"):
+        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
+
+
+@pytest.mark.parametrize(("mean", "faults"), [(3, 40), (100, 0), (100, 2), (100, 40)])
+def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, faults):
+    def build():
+        return nn.Sequential(nn.Linear(8, 64), nn.ReLU(), nn.Linear(64, 2))
+
+    torch.manual_seed(0)
+    labels, old = (torch.arange(2000) < faults).long(), build()
+    data = Rows(mean + torch.randn(2000, 8) + 3 * labels[:, None], labels)
+    old[0].bias.data -= mean * old[0].weight.data.sum(1)
+    save_file(old.state_dict(), path := tmp_path / "old.safetensors")
+    (task := task_of(has_rows=False))._module.build_model = build
+    model = initial_model(task, 0, path)
+    with pytest.raises(BadInput, match="the parent's layers got no scales") if mean > 3 else nullcontext():
         is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
 
 
@@ -159,7 +176,25 @@ def test_but_glitches_in_one_that_mostly_reads_zero_are_no_new_unit():
     assert in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like such glitches")
 def test_a_new_unit_is_noticed_in_a_column_that_mostly_reads_zero():
     rows = 400.0 * (torch.arange(1000)[:, None] < 50).numpy()
     assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())
+
+
+@pytest.mark.parametrize("draw", [torch.rand, lambda *shape: -torch.rand(*shape).log()], ids=["even", "skewed"])
+@pytest.mark.parametrize("share", [0.05, 0.2])
+def test_it_is_told_from_spikes_by_whether_the_old_readings_are_left(draw, share):
+    torch.manual_seed(0)
+    old, new, spikes = (40 * draw(4000, 1) * (torch.rand(4000, 1) < share) for _ in range(3))
+    given = torch.stack([old.mean(0), old.std(0)]).numpy()
+    for x, stays in (
+        (30 * new.numpy(), False),
+        ((new + 30 * spikes).numpy(), True),
+        (999.0 * (spikes > 0).numpy(), True),
+    ):
+        assert in_parents_units(x, x.mean(0), x.std(0), given) == stays
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a stormy month")
+def test_a_unit_that_is_four_times_smaller_is_noticed():
+    assert are_stale(4 * (given := torch.tensor([[2.0], [9.0]]).numpy()), given)

@@ -10,7 +10,7 @@ import itertools
 import math
 import time
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -22,7 +22,9 @@ from skerry.data import nested
 from skerry.data.batches import Data, for_model, shuffled
 from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.errors import BadInput
+from skerry.formats.learning import LearningSettings
 from skerry.formats.plan import Plan
+from skerry.learning.optimizer import NORMS
 from skerry.learning.recipe import Recipe
 from skerry.tasks.conversion import converted_for, measure_scales, scalers_of
 from skerry.tasks.loading import Task
@@ -44,9 +46,13 @@ FINE, CONSTANT = 2.0**-16, 2.0**-44  # spreads against their means: scales suit 
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
+MOST_JOLT, OWN_JOLT = (
+    0.25,
+    3.0,
+)  # of a step of the default optimizer, and of a task's: journal/bug-parents-scales-lost.md
 UNSCALED_PARENT = (
     "init_from: the readings are in raw units, and the parent's layers got no scales, since {}. In a short trial, "
-    "training made it worse than a new model. Mend that and provision the run again, or give build_optimizer a rate "
+    "training ruined it. Mend that and provision the run again, or give build_optimizer a rate "
     "that suits raw units."
 )
 UNREAD = "its file has none, and neither heldout() nor the first site's rows could be read where the run was planned"
@@ -104,10 +110,11 @@ def _is_better_unscaled(
     if trials is None:
         return False
     if not in_loop and (layout := converted_for(model)) and layout.inheritance.lacks_scales:
-        wanted = best = 0.0
-        with tolerated(), random_state_kept(), torch.enable_grad():
-            wanted, best = trials.beside_a_new_model(most_s)
-        if best < wanted:
+        is_ruined = False
+        for trial in trials.is_jolted, partial(trials.trails_a_new_model, most_s):
+            with tolerated(), random_state_kept(), torch.enable_grad():
+                is_ruined = is_ruined or trial()
+        if is_ruined:
             raise BadInput(
                 UNSCALED_PARENT.format(f"the model cannot be traced ({x})" if (x := layout.untraced) else UNREAD)
             )
@@ -216,8 +223,30 @@ class _Trials:
         self.models["scrambled"], self._batches["scrambled"] = self.models["by hand"], scrambled
         return self._merit("scrambled", steps)[0] >= min(by_hand - TOO_BAD, (by_hand + best) / 2)
 
-    def beside_a_new_model(self, most_s: float) -> tuple[float, float]:
-        """The merit that the parent should reach on raw rows, and the one that it does.
+    def is_jolted(self) -> bool:
+        """Whether one step moves a classifier's first layer by much of what tells rows apart there.
+
+        That goes by the readings' units, so sites find the same. A loss shows the ruin of a rare fault only at some.
+        """
+        model, batch = copy.deepcopy(self.models["scaled"]), self._batches["scaled"][0]
+        layers = [each for each in model.modules() if [*each.parameters(recurse=False)]]
+        if self._has_r2 or any(isinstance(each, NORMS) for each in layers):  # which take out much of a jolt
+            return False
+        calls: list[tuple[nn.Module, Tensor]] = []
+        for each in layers:
+            each.register_forward_pre_hook(lambda layer, args: calls.extend((layer, x) for x in floats_in(args)))
+        settings = LearningSettings(warm_up_steps=0)
+        recipe = Recipe(model, None, self._task.build_optimizer, self._objective.loss, 1, True, settings)
+        recipe.backward(batch)
+        layer, readings = calls[0]
+        before, *_ = floats_in(layer(readings))
+        recipe.update(0)
+        after, *_ = floats_in(layer(readings))
+        most = OWN_JOLT if self._task.build_optimizer else MOST_JOLT
+        return bool(0 < most * (before - before.mean(0)).norm() < (after - before).norm())
+
+    def trails_a_new_model(self, most_s: float) -> bool:
+        """Whether the parent does, on raw rows.
 
         Its weights take raw rows, so it is no measure for itself on standardised ones.
         """
@@ -225,7 +254,7 @@ class _Trials:
         trials, fresh = copy.copy(self), self._task.build_model().cpu().train()
         trials.models, trials._first_loss = self.models | {"by hand": fresh}, self._loss("by hand", fresh)
         wanted, taken = trials._merit("by hand", TRIAL_STEPS[0], most_s)
-        return (wanted - TOO_BAD) * (1 if taken == TRIAL_STEPS[0] else CUT_SHORT), trials._merit("scaled", taken)[0]
+        return (wanted - TOO_BAD) * (1 if taken == TRIAL_STEPS[0] else CUT_SHORT) > trials._merit("scaled", taken)[0]
 
     def _is_equivalent_afresh(self) -> bool:
         """A parent's scales are kept, and differ from those by hand as last month's rows do from these."""

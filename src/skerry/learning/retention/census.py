@@ -39,6 +39,11 @@ class Census:
         return self._old[0], self._shares * self._totals[1] * self._sites >= FEW_ROWS
 
     @property
+    def was_learned(self) -> NDArray[np.bool_]:
+        """By the parent's record, so that the class is no spare output, whether or not a made row reaches it."""
+        return np.asarray(self._old[1] >= FEW_ROWS)
+
+    @property
     def _old(self) -> NDArray[np.float64]:
         return np.pad(self._taught, [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
 

@@ -18,7 +18,7 @@ Place = tuple[str, int]  # a kind of value, and its number in a pass
 
 _TABLES, _INDEXES = {"embedding", "embedding_bag"}, {"__getitem__", "index_select"}
 _JOINS = {"cat", "concat", "concatenate", "stack", "hstack", "column_stack"}
-_LAYERS = {"linear", "bilinear", "matmul", "__matmul__", "mm", "addmm", "conv1d", "conv2d", "conv3d"}
+_LAYERS = {"linear", "bilinear", "matmul", "__matmul__", "mm", "addmm", "einsum", "conv1d", "conv2d", "conv3d"}
 _LAYERS |= {"batch_norm", "layer_norm", "group_norm", "gru", "lstm", "rnn_tanh", "rnn_relu"}
 
 

@@ -45,7 +45,8 @@ class Matching:
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
         census.count(_summed(marks), truths.shape[0] * truths.shape[1])
-        may_be_known = self._stock.may_be_known & self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
+        may_be_known = self._stock.may_be_known | census.was_learned
+        may_be_known &= self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
         if not (is_kept := census.scarce & may_be_known).any():
             return None
         real, truths = rows[torch.arange(min(MOST_ROWS, rows.count))], truths[:MOST_ROWS]
