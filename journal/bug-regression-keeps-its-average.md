@@ -2,7 +2,7 @@
 
 **Found by** the developers, in [mending the same for classifiers](bug-98-seal-gives-up.md).
 
-**How it showed.** With one site of six away past the deadline, a gain of under 20 points of R² was refused, however like the others that site was.
+**How it showed.** With one site of six away past the deadline, a gain of under 16 points of R² was refused, however like the others that site was.
 
 **Cause.** Only rows with classes had recorded means, so the absent site was taken to lose nearly everything.
 

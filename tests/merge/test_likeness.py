@@ -110,10 +110,10 @@ def test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judg
     assert verdict(sums, None, sites)[:2] == (ships, None if ships else UNCOVERED)
 
 
-def bearings_of(site, sensor=0):
+def bearings_of(site, sensor=0, sensors=16):
     """All sensors follow the load, which is higher in a fault. Then one of them also reads a little high."""
     labels = torch.arange(ROWS) % 2
-    features = normal(site, ROWS, 1) + labels[:, None] - 0.5 + 0.04 * normal(100 + site, ROWS, 16)
+    features = normal(site, ROWS, 1) + labels[:, None] - 0.5 + 0.04 * normal(100 + site, ROWS, sensors)
     features[:, sensor] += 0.2 * labels
     return features, labels
 
@@ -122,3 +122,9 @@ def bearings_of(site, sensor=0):
 def test_a_fault_that_shows_in_another_small_difference_between_sensors_is_not_the_judges(sensor, ships):
     sites = [*(standing(bearings_of(site), True) for site in range(3)), standing(bearings_of(3, sensor), False)]
     assert verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships == ships
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few rows do not show which directions are narrow")
+def test_nor_is_it_among_very_many_sensors():
+    sites = [standing(bearings_of(site, int(site == 3), sensors=600), site < 3) for site in range(4)]
+    assert not verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from simulator.healing import run_seed
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting
 from simulator.stand_ins import StandInLearner
@@ -156,3 +157,9 @@ def test_verify_fails_an_average_without_a_rival_and_not_one_that_won(passes, ch
         fleet.loss = lambda passes: 1.1
         contributors(fleet)
     assert aligned_check(fleet.finals[0].manifest) == check
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after --quick, hung trainers get only the shortest wait")
+def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes():
+    outcome, _ = run_seed(33001706, whole=True)
+    assert not outcome.broken
