@@ -46,7 +46,11 @@ Two fleets with the same training rows and the same metric can want opposite los
 At 6 and at 40 sites the old rule adjusted just those, and not `narrow_gearbox`, `pumps`, `logbooks`, `alarms`, `echoes` or `modes`. So their losses stay as they were.
 The line is in the task since it is a fact of the data, which every fleet file and the simulator must share.
 
-**Cost.** A task that relied on even held-out rows loses up to 10 points until it has the line. Sites still send 35 numbers of evidence once, of which two are used, so that stored passes replay.
+**Cost.** A task that relied on even held-out rows loses up to 10 points until it has the line.
+
+**A regression, mended.** At first the line was obeyed wherever sites had 15% of the classes. An independent test gave four sites two classes of their own each, and got 91.8 for 96.4.
+So the old check of whether sites' differences cancel is back, against an even mix in place of the held-out one. It is skipped where sites have three quarters of the classes.
+Test: `test_so_do_sites_whose_classes_never_meet_the_others`.
 
 **Test:** `test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out`.
 

@@ -5,11 +5,14 @@ model that recognises sites and guesses their usual faults does badly. Adding th
 (Menon et al. 2021) prevents that, and does great harm where sites keep their mix. Only how the site differs from the
 fleet is taken out, so no class counts for more or less than it did.
 
-Both cases can have the same training rows, so the task says which it is. Sites must also see enough of the classes,
-since the adjusted loss teaches nothing about two that never meet. It learns less from each row, so whole passes wait
-until the model leans towards sites' own classes.
+Both cases can have the same training rows, so the task says which it is. The adjusted loss teaches nothing about two
+classes that never meet. So sites must have most classes, or else enough of them in mixes that overlap as by chance.
+Where classes are dealt out among the sites, their differences from an even mix cancel, and the loss stays plain.
+
+The adjusted loss learns less from each row. So whole passes also wait until the model leans towards sites' own classes.
 """
 
+import math
 from typing import Any
 
 import numpy as np
@@ -17,11 +20,12 @@ from numpy.typing import NDArray
 
 from skerry.tensors.addends import Values
 
-LEAST_SEEN = 0.15  # of the fleet's classes, at the mean site
+BUCKETS = 32  # classes share these, so that the evidence has one size
+LEAST_SEEN, MOST_SEEN = 0.15, 0.75  # of the fleet's classes, at the mean site
 BLEND = 0.02  # of the fleet's mix into the site's, so that no class is ruled out
 FEWEST_LEANING = 4  # classes. Fewer leave too few beside the winner to show a leaning
 
-NO_EVIDENCE = np.zeros(35, np.float32)  # two are used. Stored passes have this many
+NO_EVIDENCE = np.zeros(3 + BUCKETS, np.float32)
 
 
 class ClassMix:
@@ -37,8 +41,10 @@ class ClassMix:
 
     def evidence(self, weight: int) -> Values:
         """The site's part of what `wants_adjustment` reads, in a mean that has this weight."""
-        seen = np.count_nonzero(self.training) / np.count_nonzero(self.fleet)
-        return np.array([1, seen, *NO_EVIDENCE[2:]], np.float32)
+        width = BUCKETS * math.ceil(len(self.fleet) / BUCKETS)
+        own, even = (_padded(each / each.sum(), width) for each in (self.training, self.fleet > 0))
+        folded = (own - even).reshape(-1, BUCKETS).sum(axis=0)
+        return np.array([1, even[own > 0].sum(), weight * (folded @ folded), *folded], np.float32)
 
     def shift(self, classes: int) -> Values:
         """What to add to the outputs in the loss."""
@@ -65,5 +71,6 @@ def _padded(counts: NDArray[Any], classes: int) -> NDArray[np.float64]:
 
 
 def wants_adjustment(mean_evidence: Values, total_weight: float) -> bool:
-    asks, seen = mean_evidence[:2]
-    return bool(total_weight and asks > 0.5 and seen > LEAST_SEEN)
+    asks, seen, square, *difference = mean_evidence.tolist()
+    left_over, if_independent = math.fsum(each * each for each in difference), square / total_weight
+    return bool(asks > 0.5 and (seen > MOST_SEEN or seen * left_over > LEAST_SEEN * if_independent))

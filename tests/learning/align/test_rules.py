@@ -26,6 +26,12 @@ def test_sites_with_one_class_of_many_each_keep_the_plain_loss():
     assert not adjusts(500 * np.eye(30, dtype=np.int64)[np.random.default_rng(0).integers(30, size=100)])
 
 
+@pytest.mark.parametrize(("kinds", "copies"), [(4, 1), (2, 2)])
+def test_so_do_sites_whose_classes_never_meet_the_others(kinds, copies):
+    own = np.kron(np.eye(kinds, dtype=np.int64), np.full((copies, 2), 500))
+    assert not adjusts(own) and adjusts(own + 20)
+
+
 def test_a_later_pass_wins_a_near_tie_but_the_loss_cannot_creep_up():
     judge, kept_loss = Judge(), 2.0
     for steps, loss in enumerate([2.0, 1.0, 1.03, 1.06, 1.09]):
