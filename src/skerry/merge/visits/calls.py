@@ -45,6 +45,7 @@ class Calls:
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
         self._visit_s, self._leisure = 0.0, 1.0
+        self._offline_s = 0.0  # in all
         self.gauge = Gauge()
         self._asking = Counter[int]()
         self._gone_at: dict[int, float] = {}
@@ -154,12 +155,11 @@ class Calls:
         return self._gone_at.get(peer, -math.inf) > max(lately, self._peers.heard_at(peer, lately))
 
     async def _until_stuck(self) -> None:
-        """The time begins again after each of the site's own outages."""
-        while True:
-            began = now()
-            await asyncio.sleep(STUCK_VISITS * self._visit_s + LEAST_STUCK_S)
-            if await self._online_since(now()) < began:
-                return
+        """The site's own outages do not count."""
+        due_at = now() - self._offline_s + STUCK_VISITS * self._visit_s + LEAST_STUCK_S
+        while (left_s := due_at + self._offline_s - now()) > 0.001:
+            await asyncio.sleep(left_s)
+            await self._online_since(now())
 
     async def _until_given_up(self, peer: int, away_s: float) -> None:
         while True:
@@ -226,7 +226,7 @@ class Calls:
             await until(is_heard, self._greeted, peers.changed, timeout_s=waits.delay_s())
             witnesses = context.random.sample(fellows, len(witnesses))
         if now() - began > self.prompt_s:
-            self.back_at = now()
+            self.back_at, self._offline_s = now(), self._offline_s + now() - began
         return self.back_at
 
 
