@@ -521,6 +521,15 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The seal threw a gain away for absent sites](bug-98-seal-gives-up.md)
 - [The passes lifted a spectral norm's bound, and rewrote a frozen BatchNorm](bug-99-buffers-in-passes.md)
 - [Bug 100: churn costs whole passes](bug-100-churn-costs-passes.md)
+- [Sites that returned late met a rate near zero](bug-late-return-meets-no-rate.md)
+- [A site whose batches all failed counted as present](bug-failing-batches-count-as-present.md)
+- [Sites that were short of bytes shared the limit on slow links](bug-savers-share-the-slow-links-limit.md)
+- [One broken link held the whole passes for a site that was up](bug-broken-link-holds-whole-passes.md)
+- [A link that faded in sketched passes cost more than one that failed](bug-link-fade-unlearns-a-site.md)
+- [A site's own outage made it give up on the newest weights](bug-own-outage-counts-as-a-stuck-holder.md)
+- [A root that left after sending cost two passes a slice](bug-void-slice-names-no-root.md)
+- [The closing could end while a cell that was back caught up](bug-closing-outruns-a-returning-cell.md)
+- [The learning simulator let an owner spend what it owed](bug-simulated-owner-spends-what-it-owes.md)
 - [Bug 101: commands deleted a user's files](bug-101-users-files-deleted.md)
 - [Bug 102: `provision` dropped the task, or a setting](bug-102-task-and-settings-dropped.md)
 - [Bug 103: an early `finish` left no model](bug-103-early-finish.md)

@@ -19,8 +19,28 @@ Each figure is one run, so the last two rows do not differ beyond chance.
 
 **Cost.** A holder that has really died holds up its parts for that much longer, once.
 
-**Still open.** The third seed makes 72%, since churn makes its visits three times as long as planned. Making more would miss the deadline.
+**Left open at first.** The third seed makes 72%, since churn makes its visits three times as long as planned. Making more would miss the deadline.
 A later trace had 32 visits of 55 s for 16, of which five were lost with their owners, and a seal 227 s before the deadline. Not counting the time of lost steps would make a full-size run hours late, so that was not tried.
 On a budget of a few MB, repairs also take the passes' bytes. That was not worked on.
 
-**Tests.** `test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step`, and the expected failure `test_churn_leaves_a_short_run_most_of_its_whole_passes`.
+**Tests.** `test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step`, `test_an_owner_that_pauses_briefly_is_not_replaced` and `test_churn_leaves_a_short_run_most_of_its_whole_passes`.
+
+## The second attempt
+
+In 9dd2b8e4. A trace of the third seed showed stand-ins fetching a state again for owners that were back within seconds, and steps lost to holders that stayed away for longer than a transfer.
+
+| Passes made | 94000001, of 32 | 94000019, of 24 | 94000022, of 36 |
+| --- | --- | --- | --- |
+| Before | 26 | 25 | 25 |
+| An owner gets one transfer's time too | 30 | 25 | 25 |
+| And a lost step's visit does not count as time | | | 28 |
+| Nor does the wait for its holder, taken as one more visit (chosen) | 30 | 25 | 32 |
+
+The first change gave 276 passes for 268 over twelve seeds, in 2% more time. The last applies up to 90% of the plan, and only once a tenth of the steps are lost: without that, one lost step made a fleet on slow links 4 s late.
+The rule was chosen on the third seed. Of three fresh seeds that had too few passes, it mends 31002215 (32 for 28), and not 33002216 (25 for 17) or 33001006 (25 for 23), all of 36.
+
+**Cost.** Such a run can end late: the third seed by 4 minutes of 120. A fault may cost time, and not the answer.
+
+**Still open.** Those two seeds have one part, where the plan counts on several owners, and visits take four times as long as planned.
+At 50M parameters, with spells of a minute, 9b629775 ran out of bytes at 52 of 93 passes, with time to spare. That was not run again.
+On a budget of 1.7 MB, real nodes under churn made 2 of 102 passes at 9b629775, while the margin and the last reserve lay idle. No fix for that was tried.

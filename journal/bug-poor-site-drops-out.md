@@ -25,4 +25,4 @@ Pacing its bytes by the progress changed nothing, since it already reached the l
 
 **Cost.** The others relay for it in sketched passes: 4% more of their bytes among six.
 
-**What remains.** At most a quarter of a turn's members can count as slow. If more are poor, but under two fifths, they still drop out early. In whole passes a site that only faults have made poor still skips visits.
+**What remains.** In whole passes a site that only faults have made poor still skips visits. The limit of a quarter on a turn's poor members was [lifted later](bug-savers-share-the-slow-links-limit.md).
