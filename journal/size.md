@@ -52,3 +52,5 @@ Coding took no longer for each weight: 51 ns for 81 at a member, and 1.6 s for f
 - Score 10M with both sides, and give it a baseline. Even whole matrices ended lower at width 256 than at 128, so the cut may not be the only cause.
 - A matrix of a model of 50M is still 8 blocks. Rounding the rest of such blocks gained 0.3 and 0.7 above.
 - A small model in a hurry gets blocks of 256 or 128 for 30% more visits. By the table, that may lose more than it gains.
+- A baseline at 10M is about 19 PFLOP, and its passes 13. That is over ten core-hours each in bfloat16, and a second round of asking for a GPU got none.
+  `test_a_gradient_in_eight_blocks_arrives_nearly_as_well_as_in_one` is expected to fail: the factors of eight blocks leave out 2.8 times the energy that those of one do.

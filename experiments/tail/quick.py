@@ -11,7 +11,9 @@ def _planar(values):
 
 
 def conv1d(values, weight, bias, stride, padding, dilation, groups):
-    return F.conv2d(_planar(values), weight.unsqueeze(2), bias, (1, *stride), (0, *padding), (1, *dilation), groups).squeeze(2)
+    return F.conv2d(
+        _planar(values), weight.unsqueeze(2), bias, (1, *stride), (0, *padding), (1, *dilation), groups
+    ).squeeze(2)
 
 
 def batch_norm(values, *args, **kwargs):

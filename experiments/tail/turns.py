@@ -23,7 +23,7 @@ from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
 from skerry.learning.simulate.trial import set_up
 
 X = {"power": 0.0, "rows": 30_000.0, "fade": 0.0, "fixed": 0.0, "mixed": 0.0, "size": 1.0, "live": 0.0}
-X |= {"adjust": 0.0, "taught": 0.0}
+X |= {"adjust": 0.0, "taught": 0.0, "shipped": 0.0}
 X |= {name: float(value) for name, value in (each.split("=") for each in sys.argv[2:])}
 _pace = SharedModel._pace
 
@@ -39,7 +39,7 @@ def pace(self, progress):
     return self.pace
 
 
-def fade(self, share):
+def fade(self, share, *_):
     """Layers before a BatchNorm fade too: by that share of the usual decay, or by a `fixed` one."""
     *others, last = (block for block in self.descent.blocks if min(block.shape) > 1)
     last.weights.mul_(1 - share)
@@ -78,7 +78,9 @@ def taught_loss(self, pool, chosen, plain=CellGradients._loss):
         loss = plain(self, pool, chosen)
     with torch.no_grad():
         outputs.append(self.teacher(pool.features[chosen]))
-    own, taught = ((each.float().scatter(1, pool.labels[chosen, None], -1e4) / 2).log_softmax(1) for each in outputs[-2:])
+    own, taught = (
+        (each.float().scatter(1, pool.labels[chosen, None], -1e4) / 2).log_softmax(1) for each in outputs[-2:]
+    )
     pull = 4 * X["taught"] * F.kl_div(own, taught, reduction="batchmean", log_target=True)
     return loss + pull - pull.detach()
 
@@ -100,7 +102,7 @@ if __name__ == "__main__":
     use_one_core()
     aligning._Run.hear = lambda run, correction, **_: report(run._scores(run.own.corrected(correction)))
     torch.set_flush_denormal(True)
-    SharedModel._pace, SharedModel._fade = pace, fade
+    SharedModel._pace, SharedModel._fade = pace, SharedModel._fade if X["shipped"] else fade
     CellGradients.add_to, CellGradients._loss = add_to, taught_loss
     if X["mixed"]:
         Members.__init__ = mixed_members

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from skerry.formats.align import AlignSettings
 from skerry.learning.simulate import members
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Aligning, Trial, WholePasses
@@ -53,6 +54,17 @@ def test_a_loop_with_adamw_on_five_models_ends_within_two_points():
 def test_small_digits_on_five_models_end_within_two_points():
     pytest.importorskip("mlxtend")
     assert run(Trial(str(DIGITS), sites=8, seed=1, steps=512, budget=5))["accuracy"] > 96.71 - 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they end about 20 and 29 points short")
+@pytest.mark.parametrize(
+    ("task", "sites", "metric", "baseline"), [("loads", 16, "r2", 83.38), ("echoes", 24, "accuracy", 63.53)]
+)
+def test_small_copies_of_hard_workloads_end_within_two_points(task, sites, metric, baseline):
+    """The baselines are 6,000 and 4,000 steps of AdamW on 256 pooled rows, so converged ones may be higher."""
+    quick = Aligning(pooled=True, settings=AlignSettings(fleet_rows=1024))
+    found = run(Trial(str(FOLDER / f"small_{task}.py"), sites, seed=1, steps=64, budget=5, align=quick))
+    assert found[metric] > baseline - 2
 
 
 def test_small_digits_which_miss_the_two_points_get_no_worse():

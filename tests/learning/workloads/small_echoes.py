@@ -1,8 +1,8 @@
-"""`echoes`, for a model with a sixth of the depth."""
+"""`echoes`, for a model with a third of the depth."""
 
 from skerry.workloads import echoes
 from skerry.workloads.echoes import heldout, site_data  # noqa: F401
 
 
 def build_model():
-    return echoes.build_model(depth=1)
+    return echoes.build_model(depth=2)

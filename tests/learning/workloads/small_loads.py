@@ -1,4 +1,4 @@
-"""`loads`, for a model with a sixteenth of the weights."""
+"""`loads`, for a model with half the width and a quarter of the depth."""
 
 from skerry.workloads import loads
 from skerry.workloads.loads import heldout, site_data  # noqa: F401

@@ -1,0 +1,44 @@
+# A long tail of classes among uneven sites (bug 123)
+
+**Decision:** none of these closes the gap of `echoes`, which stays open. Together they gain 6 of its 21 points here.
+Half of that is from letting the layers before a BatchNorm fade.
+
+## The problem
+
+A developer's rerun of `echoes` on 9b629775 scored 76.6 (45.3 balanced), where centralized training has 94.2 (81.9). Its cells hold from 5,200 to 35,000 rows, and each gets two turns of 119 passes.
+So the smallest goes through its rows over 40 times in a turn. One of 6,000 rows raised its own withheld loss from 2.3 to 3.1. And with BatchNorm only the last layer fades, so nothing removes what was learned by heart.
+
+## What was tried
+
+Each figure is one run of `python -m experiments.tail.turns` on 9b629775: 600 sites, seed 1, 5 models, pooled cells, a quarter of the usual rows, and no seal. A point may be chance.
+`experiments/tail/results.txt` has the lines.
+
+| Change | Added to | Accuracy (balanced) | Gain |
+| --- | --- | --- | --- |
+| None | | 73.6 (40.7) | |
+| **A.** All matrices fade, as they do without BatchNorm | None | 76.7 (44.4) | **+3.1** |
+| B. A turn's rate goes by its rows, up to 30,000 | None | 72.8 (37.3) | -0.8 |
+| C. A fixed decay of 3 | B | 76.2 (42.6) | +3.4 |
+| A decay of 6, and a `reach` of 5 | C | 77.5 (44.9) | +1.3 |
+| The odds among wrong classes are held near those of the model that was handed in | C | 77.3 (44.6) | +1.1 |
+| Turns adjust the loss for each site's classes | C | 75.1 (42.5) | -1.1 |
+| Turns of two cells | C | 73.9 (39.1) | -2.3 |
+| Four laps, with hand-overs of 3.5 bits. Stopped at five sixths | C | 67.2, where C had 69.8 | |
+| 3 more of decay, a `reach` of 5, and the held odds | A | 79.6 (49.5) | +2.9 |
+
+What no fleet can have shows where the rest is:
+
+| For free | Added to | Accuracy (balanced) | Gain |
+| --- | --- | --- | --- |
+| Every turn draws its rows from all sites | C, without B | 84.2 (58.2) | +8.0 |
+| Passes of eight times the size | C | 79.3 (50.1) | +3.1 |
+| BatchNorm on each pooled batch's own statistics | C | 75.8 (42.1) | -0.4 |
+
+- The first guess, that small cells' turns do the harm, was wrong. B keeps their losses from rising, and gains nothing.
+- So was the second, that fixed statistics learn slowly. They cost only the decay.
+- The largest known part is that a turn stays with one cell's rows. More laps would mend that, but a hand-over costs as much as 62 passes. Fixed costs and reserves leave aligning 1.8 of the 5 models.
+- The held odds need a second forward pass, and a loss that a user's own loop does not give. The stronger decay was tried on no other workload.
+
+**Test.** `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. Its 24 sites are one cell, so it shows the miss but not the turns' part in it.
+
+Not tried: dealing cells by their rows, which a plan does not know; coding a hand-over against the last lap's; and a long tail in whole passes.
