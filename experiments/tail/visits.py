@@ -1,6 +1,6 @@
 """The learning simulator's whole passes in one process, with other steps. Members measure no fits, which saves time.
 
-    python -m experiments.tail.visits "task=experiments.workloads.loads_quarter sites=600 budget=5 turns=whole" variate=1
+    python -m experiments.tail.visits "task=experiments.workloads.loads_quarter sites=600 budget=5 turns=whole" late=.97
 
 journal/regressions.md has past runs.
 """
