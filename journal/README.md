@@ -609,6 +609,8 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Sites that bring a far code late still get no vote on the scales](late-sites-and-scales.md)
 - [Rare classes in whole passes, with the default metric (bug 123)](rare-rows-in-passes.md)
 - [Rates sank in long runs of sketched passes (bug 123)](rates-in-long-runs.md)
+- [A long tail of classes among uneven sites (bug 123)](uneven-cells.md)
+- [The last tenths of `loads` and `wakes` (bug 123)](regressions.md)
 - [The table of months](table-of-months.md)
 - [The one limit of the byte cap](what-a-lost-disk-forgets.md)
 

@@ -14,7 +14,7 @@ Each figure is 100 × R² in one run of `python -m experiments.tail.visits` on 9
 | Change | `loads` | `wakes` |
 | --- | --- | --- |
 | None | 94.99 | 88.60 |
-| A momentum that rises from 0.85 to 0.97, for 0.92 | LMOM | **89.37** |
+| A momentum that rises from 0.85 to 0.97, for 0.92 |  | **89.37** |
 | A control variate for each cell, given for free: 0.7 of what its past totals had apart from the others' is taken out | 94.88 | |
 
 - A cell's total has a cosine of only 0.05 to 0.2 with that past part. Too little of its skew outlasts a lap for a variate to remove.
