@@ -24,7 +24,7 @@ from skerry.waiting import Background, now
 
 READY_SHARE = 0.75  # of the members that expect to give gradients
 LONGEST_WAIT_S = 180.0  # for the others, once some are ready: enough for machines to come back
-SLOW_RATE = 0.6  # of the usual one
+SLOW_RATE = 0.5  # of the usual one. Lost packets alone can leave a sound member at 0.55
 LEAST_SIZE = 0.15  # of a poor site's gradient
 GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient, against that
 
