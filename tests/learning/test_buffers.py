@@ -5,6 +5,7 @@ import warnings
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.nn.utils.parametrizations import spectral_norm
 
@@ -154,3 +155,17 @@ def test_a_quantizer_that_is_off_starts_with_known_values():
     model.qconfig = quantization.get_default_qat_qconfig("x86")
     start_observers(quantization.prepare_qat(model, inplace=True).apply(quantization.disable_fake_quant))
     assert (model[0].weight_fake_quant.scale == 1).all() and not model[0].weight_fake_quant.zero_point.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site does not know which chunks its peer lacks")
+def test_sixteen_sites_agree_on_a_codebook_in_the_fewest_rounds_that_a_plan_allows():
+    start = nn.Sequential(nn.Linear(20, 20))
+    start[0].register_buffer("book", torch.zeros(4096))
+    sites = [Site(start, replace(plan_for(start), round_bytes=8000, rounds=18), 100) for _ in range(16)]
+    for round in range(18):
+        for seed, site in enumerate(sites):
+            site.wander(0.01, 16 * round + seed)
+            site.model[0].book.fill_(seed + 1)
+            site.mixer.after_step(round / 18)
+        play_round([site.mixer for site in sites], round)
+    assert all(site.model[0].book.equal(sites[0].model[0].book) for site in sites)

@@ -547,3 +547,23 @@ def test_doctor_sees_those_integers_too():
     torch.manual_seed(0)
     (judges := panel.Panel()).add(profiles := [profile_of(site, rows(site // 3))[1] for site in range(4)])
     assert not judges.far_column(profiles[-1]) and judges.dwarfed_column(profiles[-1])
+
+
+WIDENED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scale makes room for the far values")
+
+
+@WIDENED
+@pytest.mark.parametrize("dead", [1, 3])
+def test_a_dead_sensor_leaves_its_feature_sharp_at_the_other_sites(dead):
+    sites = trained(*[readings] * (4 - dead), *[coded(-9999)] * dead, rounds=range(12))
+    assert scales(sites[0])[1, 1] < 50
+
+
+@WIDENED
+def test_so_does_a_wild_cell_in_each_batch():
+    def wild():
+        x, y = readings()
+        x[3, 0] = 999999
+        return x, y
+
+    assert scales(trained(*[readings] * 3, wild, rounds=range(12))[0])[1, 0] == pytest.approx(10, rel=0.3)

@@ -117,7 +117,7 @@ def test_a_site_with_a_dead_sensor_contributes_its_other_readings(tmp_path):
     (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
     run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
     assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
-    assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 90
+    assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 92
     assert run.summary["withheld"]["sites"] == run.summary["sites"]  # so the score shows how its coded rows fare
     assert "feature 2 is far from its usual values" in (run.out / "sites/site-0/status.json").read_text()
 
