@@ -4,11 +4,9 @@
 
 **Cause.** Only a task's loss was tried on its rows.
 
-**Fix.** So is the `loss` that a loop gives to `join`, until enough rows have counted. One that seems to use no row of an epoch has not been understood, and the labels decide as before.
-
-**Test.** `test_a_loop_that_gives_its_loss_counts_the_rows_that_it_uses`.
-
-**Cost.** One to four more calls of that loss for each of the first batches.
+**Tried and undone** (9c192d3c). The `loss` that a loop gives to `join` was tried too, until enough rows had counted. That refused this loop, and let in one that also learns from rows labelled -100.
+But an independent test broke it twice. With time first and a loss on the last step, one row counted in each batch, so all sites were excluded. And the trial's `eval()` left `loralib` merged: an average of R² 32 for 89.
+The extra calls also swallowed errors of the loss. Those are worse than the bug, which is still open (`test_a_loops_rows_count_if_its_loss_uses_them`). A trial on a spare model would avoid only the second.
 
 **What has no fix.** Without a `loss` only the real gradients can be seen, and a row that a hinge has right has none, just as a masked one.
 And three rows under fresh noise are the same bytes as many rows around three points, so an overstated `rows=` is believed there.

@@ -144,11 +144,13 @@ def test_a_run_that_an_earlier_release_began_goes_on_and_says_so(site, monkeypat
     assert "in no checkpoint" in site.statuses[-1].problem
 
 
-@pytest.mark.parametrize("reset", [nn.init.ones_, nn.init.normal_])
-def test_a_lone_number_that_begins_anew_each_time_is_not_refused(site, reset):
+@pytest.mark.parametrize("reset", [nn.init.zeros_, nn.init.ones_, nn.init.normal_])
+@pytest.mark.parametrize("steps", [1, 3])
+def test_a_lone_number_that_begins_anew_each_time_is_not_refused(site, reset, steps):
     def step(*_):
         reset(number).grad = torch.ones(())
-        optimizer.step()
+        for _ in range(steps):
+            optimizer.step()
 
     optimizer = torch.optim.SGD([number := nn.Parameter(torch.ones(()))])
     train_beside(site, step)

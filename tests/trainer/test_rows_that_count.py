@@ -7,7 +7,6 @@ import pytest
 import torch
 from torch.utils.data import DataLoader, TensorDataset
 
-import skerry
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import round_checkpoint
@@ -20,12 +19,9 @@ from skerry.ops.fetch import planned_weights
 from skerry.tasks.counting import hiding_rows, share_that_counts
 from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
-from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.loop_size import LoopSize
 from skerry.validation.sums import Trial
 from tests.tasks.test_valid_pytorch import SITE, task_with
-from tests.trainer import task as toy
-from tests.trainer.lone_site import LoneSite
 from tests.trainer.sites import still_fleet
 from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
 
@@ -128,7 +124,7 @@ def test_a_loop_that_lacks_one_of_two_labels_is_not_refused(form):
     assert size.rows is None
 
 
-@pytest.mark.xfail(strict=True, reason="a loop that gives no `loss` has none to try on its rows")
+@pytest.mark.xfail(strict=True, reason="a loop's loss is not tried on its rows")
 @pytest.mark.parametrize(("gap", "is_used"), [(-9999.0, False), (-100, True)])
 def test_a_loops_rows_count_if_its_loss_uses_them(gap, is_used):
     """One loop masks a code of its own, and the other also learns from rows without a label."""
@@ -224,27 +220,3 @@ def test_rows_count_once_however_the_loss_deals_them_to_its_calls(how, known):
 
     batch = torch.arange(48.0).view(16, 3), torch.where(torch.arange(16) < known, torch.arange(16) % 2, -100)
     assert share_that_counts(batch, torch.nn.Linear(3, 2), loss) == known / 16
-
-
-def entropy_too(model, batch):
-    return torch.nn.functional.cross_entropy(outputs := model(batch[0]), batch[1]) + outputs.square().mean()
-
-
-def without_unknown(model, batch):
-    return torch.nn.functional.cross_entropy(model(batch[0]), batch[1], ignore_index=-1)
-
-
-@pytest.mark.parametrize(
-    ("loss", "gap", "known", "is_refused"),
-    [(without_unknown, -1, 3, True), (without_unknown, -1, 80, False), (entropy_too, -100, 3, False)],
-)
-def test_a_loop_that_gives_its_loss_counts_the_rows_that_it_uses(tmp_path, monkeypatch, loss, gap, known, is_refused):
-    site, (features, labels) = LoneSite(tmp_path, monkeypatch, toy.__file__, steps=100), toy.rows(0, 200)
-    labels[known:], site.stop_at, model = gap, 4, toy.build_model()
-    optimizer = torch.optim.SGD(model.parameters())
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=200, loss=loss) as run:
-        for batch in run.batches([(features, labels)]):
-            optimizer.zero_grad()
-            loss(model, batch).backward()
-            optimizer.step()
-    assert ("least_rows" in (site.last().label.refused or "")) == is_refused

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import islice
 from typing import Any, cast
 
@@ -20,7 +20,6 @@ from skerry.learning.statistics.latecomers import layers_readings, suit
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.storage.records import Record
 from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
-from skerry.tasks.counting import share_that_counts
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.moments import Moments
@@ -45,7 +44,6 @@ class Intake:
         self._sample: list[Any] | None = []
         self._is_loop = True
         self._met: dict[str, Moments] = {}  # see `suits`
-        trainee.size.used_share = partial(share_that_counts, model=trainee.model, own_loss=loss) if loss else None
         trainee.shocks.has_met_far = lambda: self._is_loop and readings_of(trainee.model).is_far
 
     @cached_property

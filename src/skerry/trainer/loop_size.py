@@ -1,6 +1,6 @@
 """Whether a user's loop has shown rows enough to hide each of them."""
 
-from collections.abc import Callable, Iterable, Sized
+from collections.abc import Iterable, Sized
 from itertools import compress, cycle, islice
 from typing import Any, TypeGuard
 
@@ -13,22 +13,17 @@ from skerry.data.nested import leaves, rows_in
 from skerry.tasks.counting import are_known, labels_in, share_that_counts
 from skerry.trainer.feed import is_plain
 
-MOST_UNUSED = 4096  # rows. A loss that seems to use none of so many, or of an epoch, has not been understood
-
 
 class LoopSize:
     """Counts the most rows that the batches can have held. A loop whose batches do not show that is believed.
 
     There are enough once so many have trained in one epoch, or so many different ones in any epochs, or so many of a
     table's are left after one for each batch that failed. A function's batches have no epochs, so they do not count
-    while they only go through the earlier ones again, in order. Nor does a row that the loop's `loss` does not
-    use, or without one, whose labels are all -100 or NaN.
+    while they only go through the earlier ones again, in order. Nor does a row whose labels are all -100 or NaN.
     """
 
     def __init__(self, least_rows: int) -> None:
         self._least_rows, self._offered = least_rows, 0
-        self.used_share: Callable[[Any], float] | None = None  # of a batch's rows, by that loss
-        self._unused, self._has_used = 0, False
         self._items: int | None = None
         self.withheld_share = 0.0  # of the loader's rows. As many of those are taken to be usable as of the others
         self._left = 0  # items that this epoch has not shown to be bad; none if it began before a restart
@@ -54,9 +49,9 @@ class LoopSize:
             self.rows, self._left = None if self._are_enough(self._left - self.withheld_share * items) else 0, items
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
-        if (share := self._share(batch, begins_epoch)) < 1:
+        if (share := share_that_counts(batch)) < 1:
             self._offered = round(share * rows_in(batch))
-            labels = labels_in(batch) if _shows_rows(parts) and share == share_that_counts(batch) else None
+            labels = labels_in(batch) if _shows_rows(parts) else None
             rows = () if labels is None else compress(zip(*parts, strict=True), are_known(labels).any(1))
             self._contents = tuple(map(_content, rows))
             self._left -= rows_in(batch) - self._offered
@@ -74,13 +69,6 @@ class LoopSize:
             self._left, self.rows = self._left + 1, self.rows + self._further_rows()
             self._trained.update(self._contents)
             self.rows = None if self._are_enough(max(self.rows, len(self._trained))) else self.rows
-
-    def _share(self, batch: Any, begins_epoch: bool) -> float:
-        if not self._has_used and self._unused >= (1 if begins_epoch else MOST_UNUSED):
-            self.used_share = None
-        share = (self.used_share or share_that_counts)(batch)
-        self._unused, self._has_used = self._unused + (0 if share else rows_in(batch)), self._has_used or share > 0
-        return share
 
     def _are_enough(self, training_rows: float) -> bool:
         return round(training_rows / (1 - self.withheld_share)) >= self._least_rows

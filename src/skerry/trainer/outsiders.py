@@ -59,16 +59,17 @@ class Outsiders:
         starts: Any = WeakTensorKeyDictionary()  # of the current step
         made: Any = WeakTensorKeyDictionary()  # the batch of the last step, and its values: NaN where it moved none
         rescalings: Any = WeakTensorKeyDictionary()  # in a row
-        factors: Any = WeakTensorKeyDictionary()  # a lone number's last, since it has no other value to agree with
+        lone: Any = WeakTensorKeyDictionary()  # a lone number's value and factor at the start of the last batch
 
         def before(optimizer: Optimizer, *_: object) -> None:
             for weight in self._unknown_in(optimizer):
                 batch, values = made.get(weight, (trainee.feed.drawn, None))
                 if is_later := batch != trainee.feed.drawn:
                     is_rescaled = _is_rescaled(weight, values) and not _is_rescaled(weight, starts[weight])
-                    if weight.numel() == 1 and not weight.equal(starts[weight]):
-                        last, factors[weight] = factors.get(weight), weight.detach() / values
-                        is_rescaled = last is not None and last.allclose(factors[weight], _tolerance(weight), 0)
+                    if weight.numel() == 1:
+                        value, factor = now = weight.detach().clone(), weight.detach() / values
+                        (last, last_factor), lone[weight] = lone.get(weight, now), now
+                        is_rescaled = not last.equal(value) and last_factor.allclose(factor, _tolerance(weight), 0)
                     rescalings[weight] = (rescalings.get(weight, 0) + 1) * is_rescaled
                 if not (is_later and (_still_has(weight, values) or rescalings[weight] >= RESCALINGS)):
                     starts[weight] = weight.detach().clone()
