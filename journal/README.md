@@ -645,3 +645,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [`doctor` failed a peer that had moved](bug-doctor-and-a-moved-peer.md)
 - [A quick finish during a fault ships the average](bug-quick-finish-in-a-fault.md)
 - [Eased tests of rows, and leads that led to no fix](rows-checked-again.md)
+- [The audit of the passes and the seal](audit-of-the-seal.md)

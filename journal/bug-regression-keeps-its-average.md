@@ -27,6 +27,8 @@ The share at risk, as the median and the range of ten fleets of `experiments/sea
 The last kind could pass for ordinary, until [narrow directions were stretched](bug-small-signs-pass-for-alike.md). In two simulated fleets of four, shipping past it would have lost 0.5 and 0.9 points.
 An ordinary site is not always covered: one fleet of four still refused a gain of 4.9 points, with 0.26 at risk.
 
+On six real nodes, of which one was killed at its first pass, a gain from 93.5 to 96.7 shipped.
+
 **Tests.** `test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judges_have`, and those of halves in `tests/learning/test_class_means.py`.
 
 **Cost.** 84 bytes in a record. Peers learn two mean targets of each site.
