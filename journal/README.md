@@ -646,3 +646,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A quick finish during a fault ships the average](bug-quick-finish-in-a-fault.md)
 - [Eased tests of rows, and leads that led to no fix](rows-checked-again.md)
 - [The audit of the passes and the seal](audit-of-the-seal.md)
+- [Aligning spoiled a model whose `eval()` merges its adapters](bug-eval-merges-adapters.md)

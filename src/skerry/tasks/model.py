@@ -32,6 +32,7 @@ from skerry.tasks.lineage.inheritance import Heir, check_columns
 from skerry.tasks.lineage.parent import Parent, layer_of, new_columns
 from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
+from skerry.tasks.modes import check_modes_keep_weights
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
 from skerry.tasks.portable import PortableArithmetic
@@ -152,6 +153,8 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
     for name, values in state.items():
         if np.isnan(values).any():
             raise BadInput(f"{init_from or task.name}: the initial {name} holds NaN. Start from finite weights.")
+    with random_state_kept():
+        check_modes_keep_weights(build_seeded(task, 0))
     if (parent := parent_of(task.build_model(), init_from) if init_from else None) and parent.changes:
         log.warning("%s", parent.changes)
     if unlike := layout.inheritance.unlike:
