@@ -11,6 +11,8 @@ CI runs one month with spikes, a new sensor, a new class, an absent one and a qu
 | 0.9.0 | 23, all by a task | [Spikes, and a smaller unit](bug-spikes-drag-a-kept-fault-down.md), lost an absent fault. `verify` passed the second |
 | While those were mended | 8 | A loop lost an absent flag, through [a change that was then undone](bug-parents-false-alarms-held.md#without-gossip). Two sites of a small fleet had no rows to judge by, since the script gave both months the same dates |
 | bc553199 | 23 | None. `verify` failed the spoiled one, which lost 16 points. The largest other losses were 4.2 and 1.9 points, in the months with 600 rows a site |
+| 0.10.0 | 3, all by a loop | None |
+| 39252496 | 6, all by a loop | None. The largest loss was 0.6 |
 
 In the first two rows, all four months with spoiled labels or targets lost 57 points or more, and `verify` failed each.
 
