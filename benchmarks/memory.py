@@ -23,7 +23,7 @@ CELL_SIZE, LOOK_EVERY_S = 4, 0.1
 SKERRY = sys.executable, "-m", "skerry"
 TASK = """
 from skerry.tasks import turbine
-from skerry.tasks.turbine import heldout, site_data, site_heldout
+from skerry.tasks.turbine import ANY_CLASS_ANYWHERE, heldout, site_data, site_heldout
 
 def build_model():
     return turbine.build_model(hidden=({hidden}, {hidden}))

@@ -20,7 +20,7 @@ nobody, or new each time, or wiped as well. Only a counter that no backup turns 
 P is what the site had prepaid: half of what it had left, or one download. m is the plan's margin, about 8 kB n, and grows with the logarithm of a very long outage. A is what the plan sets aside:
 the margin, and on a large budget 64 such starts and 8 runs of `doctor`. Each lost disk that reaches its cell is also charged for one start while cut off.
 
-**Narrower, but not built.** Peers could count the runs of `doctor` that they answer. A new disk could not tell which of those its node had already paid for, so every replaced machine would pay for all again.
+**Narrower, but not built,** so the README lists the first as an open bug. Peers could count the runs of `doctor` that they answer. A new disk could not tell which of those its node had already paid for, so every replaced machine would pay for all again.
 And its first run would still come before it knew. Starts while cut off could pause for ever longer, which would make c logarithmic, but a site would then be excluded hours after its link had healed.
 
 **Tests,** which ask for the ideal and are expected to fail: `test_a_spent_site_stays_within_its_cap_however_often_it_is_wiped`, `test_what_doctor_has_sent_outlives_the_disk`,

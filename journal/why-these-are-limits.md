@@ -7,31 +7,25 @@
 | Limit | Why |
 | --- | --- |
 | A shuffled slow log in tensors | Twins. Without times, its rows are the same set as independent draws from a few recurring states, where a near copy is a fair test |
-| Copies at other sites | Finding one tells a peer that a given row is there, which is more than any site may send |
 | A log of a few hundred rows | Twins. Independent rows give the same few near copies with a chance that no threshold can ignore |
-| An old parent that does not record an absent site | Twins. The file is the same whether that site gossiped or never ran, and the site is down |
 | Plausible but wrong data | Twins. A machine that really runs the other way, or never has the fault, logs the same rows |
 | A quarter of the sites in watts | Twins: a quarter of the machines are a thousand times as large |
 | A small unit in a column whose mean is 0 | Twins: a quiet sensor |
 | Row names, or two locales | Twins. The same file is a sound one under the other reading |
 | Weights set to 0 twice | Twins. Pruning has given the same weights up to that step, and the final model must then keep the zeros |
-| One site's loss on another scale | Twins: rows that are that much easier or harder give the same losses and gradients |
 | Many spikes | Twins: a wide column with the same values, all of which matter |
 | A sensor stuck at all sites | Twins: a new set point |
-| A loader that gives fewer rows | Twins: a sampler that draws the same batches from all rows |
 | A transposed square output | Twins: labels in the other order |
 | Four holders gone | The bytes exist nowhere. Leaving the contribution out would break promise 2 if one of them is only cut off |
 | The only sites of a class die | Twins: an outage that ends just before the deadline, after which the passes are needed |
-| Pauses after broken connections, and resets that never end | Counting. Each try costs a handshake, and a fault may last for any time. So the gaps between tries must grow without bound, or the cap breaks |
+| Resets that never end | Counting. Each try costs a handshake, and a fault may last for any time. So the gaps between tries must grow without bound, or the cap breaks |
 | Lost disks | [Counting](what-a-lost-disk-forgets.md) |
-| A finished site that cannot serve alone again | Twins. Its disk reads the same as one that was rolled back after serving, and nobody is up to tell it |
-| A finished site that loses its disk many times | Counting: each loss costs a download |
 | A bare quorum that restarts | [Twins](bug-bare-quorum-restart.md): an old disk |
 | Most clocks behind | Twins: the others are ahead |
 | A bundle that was only copied | Copying runs no code. It could only overwrite last month's model, which is the user's |
 | Pings and unfinished SYNs | The kernel answers them whether or not skerry runs, and a node has no right to filter its machine's traffic |
 
-**Six had no such argument,** and are open bugs again:
+**Thirteen have no such argument,** and are open bugs again. For the last seven one was offered, which an independent reading refuted:
 
 | Row | What might mend it |
 | --- | --- |
@@ -41,6 +35,13 @@
 | What `doctor` sent | Peers could count all runs but the first |
 | Nebula's calls to a dead relay | The node could stop it |
 | Scrapes of the metrics | The node could meter them |
+| Copies at other sites | Sites could compare hashes. Peers can already tell whether a row that they hold was trained on |
+| An old parent's absent site | Its past is unknowable, but it could be guarded anyway |
+| One site's loss on another scale | One probe batch for all sites would tell it from hard rows |
+| A loader that gives fewer rows | Its dataset's length often tells |
+| A finished site that loses its disk four times | Counting bounds that number, but the bytes would pay for seven |
+| A finished site that cannot serve alone | The twins cover only one that has served already |
+| Pauses after broken connections | They must grow, but need not grow fourfold |
 
 **The weakened promises.** Whole passes try no earlier model, a few steering rows show their mean loss, and a retired site is hardly guarded. Each is a row of the README's known issues.
 The merge may take half of a run, since the design asks only that training gets the other half. Sites compare wire versions, and each release from 0.9.0 on has its own.
