@@ -102,7 +102,7 @@ class ClassShift:
     def vote(self) -> ClassMix | None:
         """If the task asks. A site that cannot count its classes has no say, and follows the others."""
         with tolerated():
-            return self._own.mix if self._task.has_any_class_anywhere and self._own else None
+            return self._own.mix if self._own and self._task.has_any_class_anywhere else None
         return None
 
     @cached_property
