@@ -133,6 +133,7 @@ def test_a_site_that_meets_far_targets_in_the_run_says_so_and_goes_on_once_the_l
         lambda: (label := last_label(project, "north")) and label.steps and not (label.behind or label.doubted), "steps"
     )
     assert project.bundle("north").plan == plan and last_label(project, "north").left_out == 20
+    wait_until(lambda: all(project.status(name)["trainer"]["readiness"] == "ready" for name in SITES), "all verdicts")
     assert not excluded_at_the_finish(project)
 
 

@@ -102,7 +102,7 @@ class _Grid:
             self._peak, self.moved = max(self._peak, peak), self.moved + int(np.count_nonzero(changes))
             squares += np.einsum("i,i", changes, changes, dtype=np.float64)
         self._spread = math.sqrt(squares / max(1, self.moved))
-        self.sets_zeros = tensor.trainable and bool(self.moved and ((self._now == 0) & (self._before != 0)).any())
+        self.sets_zeros = tensor.trainable and bool(self.moved and self._before.any(where=self._now == 0))
         self._extra_bits = min(max(0.0, math.log2(largest / tensor.size) / 2), _MOST_EXTRA_BITS)
         self._fixed_bits = _fixed_bits(tensor)
         self._bounds = (float(np.nanmin(self._now)), float(np.nanmax(self._now))) if self.moved else (0.0, 0.0)
