@@ -647,3 +647,5 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Eased tests of rows, and leads that led to no fix](rows-checked-again.md)
 - [The audit of the passes and the seal](audit-of-the-seal.md)
 - [Aligning spoiled a model whose `eval()` merges its adapters](bug-eval-merges-adapters.md)
+- [7,600 fresh seeds](fresh-seeds.md)
+- [128 real nodes through deaths and an outage](128-real-nodes.md)
