@@ -41,3 +41,20 @@ def test_the_wait_for_many_sites_is_named_and_ended_like_any_other(monkeypatch):
         assert fleet.annals.most_passes > passes + 2
         for come_back in returns:
             come_back()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order excuses a site for good")
+@pytest.mark.usefixtures("own_classes")
+def test_an_excused_site_that_has_returned_is_awaited_again():
+    with fleet_of(False, 1, size=5, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        restart = trouble.crash(4, power_loss=True)
+        hold(fleet)
+        give_order(fleet, 0, fleet.cutoff_s, excused=(4,))
+        restart()
+        make_passes(fleet, 20)
+        heal = trouble.go_offline(4)
+        fleet.run_for(100)
+        waited_for = waits(fleet)
+        heal()
+    assert HELD in waited_for
