@@ -32,10 +32,10 @@ from skerry.tasks.lineage.inheritance import Heir, check_columns
 from skerry.tasks.lineage.parent import Parent, layer_of, new_columns
 from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
-from skerry.tasks.modes import check_modes_keep_weights
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
 from skerry.tasks.portable import PortableArithmetic
+from skerry.tasks.switching import check_modes_keep_weights
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference, make_probe
