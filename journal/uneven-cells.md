@@ -1,7 +1,7 @@
 # A long tail of classes among uneven sites (bug 123)
 
 **Decision:** none of these closes the gap of `echoes`, which stays open. Together they gain 6 of its 21 points here.
-Half of that is from letting the layers before a BatchNorm fade.
+Half of that is from letting the layers before a BatchNorm fade. **That is not shipped yet,** since it has had no independent test and no run on real nodes. `experiments/tail/fade.patch` has it, with its test.
 
 ## The problem
 
@@ -24,7 +24,18 @@ Each figure is one run of `python -m experiments.tail.turns` on 9b629775: 600 si
 | Turns adjust the loss for each site's classes | C | 75.1 (42.5) | -1.1 |
 | Turns of two cells | C | 73.9 (39.1) | -2.3 |
 | Four laps, with hand-overs of 3.5 bits. Stopped at five sixths | C | 67.2, where C had 69.8 | |
-| 3 more of decay, a `reach` of 5, and the held odds | A | 79.6 (49.5) | +2.9 |
+| The held odds | A | 77.3 (45.3) | +0.7 |
+| 3 more of decay, and a `reach` of 5 | A | 78.9 (47.3) | +2.2 |
+| Both of those | A | 79.6 (49.5) | +2.9 |
+
+The patch applies A only to runs of 2,000 passes or more, since a decay [took `vibration` to chance](aligning.md) in a short one. It costs no bytes. Before the seal, at 600 sites:
+
+| | As shipped | With A |
+| --- | --- | --- |
+| `echoes` on seed 701, run once after the rule was fixed, with all rows and 5% dead | 79.0 (44.7) | **80.8 (48.6)** |
+| `vibration` on seed 1, with a quarter of the rows | 94.54 | 94.51 |
+
+No run between 2,000 and 4,000 passes was made with it.
 
 What no fleet can have shows where the rest is:
 

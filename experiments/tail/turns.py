@@ -2,7 +2,7 @@
 
     python -m experiments.tail.turns "task=echoes sites=600 budget=5 align.pooled=true" power=1 fade=1
 
-journal/uneven-cells.md has past runs.
+With `shipped=1` the decay is the source's own. journal/uneven-cells.md has past runs.
 """
 
 import copy
