@@ -650,3 +650,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [7,600 fresh seeds](fresh-seeds.md)
 - [128 real nodes through deaths and an outage](128-real-nodes.md)
 - [A test gave `finish` before all sites had their verdicts](bug-finish-before-all-verdicts.md)
+
+## Bugs and decisions of 0.12.0
+
