@@ -15,6 +15,8 @@ KINDS = {
     "linear decay": lambda o: [lr.LinearLR(o, 1.0, 0.0, 50)],
     "function": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, max(0, (50 - step) / 45)))],
     "floor": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, 0.1 + 0.9 * max(0, 50 - step) / 45))],
+    "plateau": lambda o: [lr.LambdaLR(o, lambda step: min(max(0.5, 1 - step / 20), (50 - step) / 20))],
+    "table": lambda o: [lr.LambdaLR(o, [1 - step / 100 for step in range(51)].__getitem__)],
     "cosine to a floor": lambda o: [lr.LambdaLR(o, lambda step: 0.55 + 0.45 * math.cos(math.pi * step / 50))],
     "restarts": lambda o: [lr.LambdaLR(o, lambda step: (step < 50) * (1 - step % 25 / 25))],
     "one cycle": lambda o: [lr.OneCycleLR(o, 1.0, 50)],
@@ -78,8 +80,9 @@ def test_other_schedules_move_once_an_update_also_side_by_side():
         lambda step: 0.1 + 0.9 * 0.9**step,
         lambda step: 1 - step % 20 / 40,
         lambda step: 0.1 + abs(step % 20 - 10) / 20,
+        lambda step: 1 - step // 30 % 2,
     ],
-    ids=["warm-up", "stairs", "dwindling", "restarts", "cycles"],
+    ids=["warm-up", "stairs", "dwindling", "restarts", "cycles", "on and off"],
 )
 def test_a_function_without_an_end_moves_once_an_update(factor):
     def build(optimizer):
@@ -109,3 +112,46 @@ def test_a_group_that_is_added_moves_once_an_update_like_the_others(batch):
 def test_each_groups_function_bears_on_the_end(first):
     optimizer = torch.optim.SGD([{"params": [torch.zeros(1)]} for _ in range(2)])
     assert length_of(lr.LambdaLR(optimizer, [first, lambda at: 1 - at / 50])) == 50
+
+
+@pytest.mark.parametrize("floor", range(1, 90, 3))
+def test_any_floor_is_an_end(floor):
+    optimizer = torch.optim.SGD([torch.zeros(1)])
+    assert length_of(lr.LambdaLR(optimizer, lambda at: max(floor / 100, 1 - at / 100))) == 100 - floor
+
+
+def rates_of_groups(factors, updates=2048):
+    optimizer = torch.optim.SGD([{"params": [torch.zeros(1)]} for _ in factors], 1.0)
+    schedules, rates = Schedules([scheduler := lr.LambdaLR(optimizer, factors)]), []
+    for number in range(updates):
+        rates.append(scheduler.get_last_lr())
+        schedules.before_batch()
+        optimizer.step()
+        scheduler.step()
+        schedules.after_batch(True, (number + 1) / updates)
+    return torch.tensor(rates).T
+
+
+@pytest.mark.parametrize("scale", [1, 100])
+@pytest.mark.parametrize(
+    ("late", "early"),
+    [
+        (lambda at: float(at >= 100), lambda at: max(0.25, 1 - at / 100)),
+        (lambda at: float(at >= 70), lambda at: max(0.3, 1 - at / 100)),
+        (lambda at: 1 if at >= 100 else 0.001, lambda at: float(at < 100)),
+        (lambda at: min(1, at / 400), lambda at: max(0, 1 - at / 100)),
+    ],
+)
+def test_one_groups_short_schedule_holds_back_no_other(late, early, scale):
+    rates = rates_of_groups([lambda at: late(at / scale), lambda at: early(at / scale)])
+    assert (rates[0] >= 0.5).float().mean() > 0.6 and (rates[1] > 0).sum() >= 100
+
+
+def test_a_schedule_that_begins_anew_at_its_seeming_end_is_as_in_plain_training():
+    factors = [lambda at: float(at >= 100), lambda at: max(0.25, 1 - at / 100)]
+    assert rates_of_groups(factors).equal(torch.tensor([[each(at) for at in range(2048)] for each in factors]))
+
+
+def test_one_groups_long_schedule_hurries_no_other():
+    short, long = rates_of_groups([lambda at: max(0, 1 - at / 300), lambda at: 1 - at / 200_000])
+    assert (short > 0).sum() == pytest.approx(300, abs=1) and 0 < long[-1] < 0.001

@@ -52,7 +52,7 @@ from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import Schedules, length_of
+from skerry.trainer.schedules import Schedules, length_of, step_at
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import thawed
@@ -250,7 +250,7 @@ class Run(Recording):
 
     def _position_of(self, scheduler: LRScheduler) -> int | None:
         length = self.driven_schedules.get(scheduler) or (self._plan.training.updates and length_of(scheduler))
-        return min(length - 1, int(self.progress * length)) if length else None
+        return step_at(scheduler, length, self.progress) if length else None
 
     def _check_constraints(self) -> None:
         constraints = self._optimizers.constraints

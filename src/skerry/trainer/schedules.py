@@ -6,8 +6,8 @@ run's progress, and any other is stepped once if the loop stepped it at all.
 """
 
 import copy
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
 
@@ -15,12 +15,9 @@ from torch.optim import lr_scheduler
 from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.data.nested import leaves
+from skerry.trainer.factors import Span, span_of
 
 LENGTHS = "total_steps", "T_max", "total_iters"
-UNDEFINED = ArithmeticError, LookupError, TypeError, ValueError  # of a function, where the loop may never get
-LEAST_FALLS = 4  # steps in a row
-LONGEST_FUNCTION = 1 << 30  # steps, within which a LambdaLR's end is looked for
-EXACT_STEPS, STRIDE_SHARE = 1 << 18, 1 / 4096  # it is tried at each of the first steps, and then in strides
 
 Group = dict[str, Any]
 
@@ -64,7 +61,7 @@ class Schedules:
         for scheduler, length in self._lengths.items():
             if scheduler in self._owed or scheduler in self._driven:
                 self._owed.discard(scheduler)
-                due = 1 if length is None else min(length - 1, int(progress * length)) - _position(scheduler)
+                due = 1 if length is None else step_at(scheduler, length, progress) - _position(scheduler)
                 _advance(scheduler, int(due))
 
     @contextmanager
@@ -141,7 +138,7 @@ def length_of(scheduler: Any) -> int | None:
         case lr_scheduler.ChainedScheduler():
             return max(filter(None, map(length_of, children(scheduler))), default=None)
         case lr_scheduler.LambdaLR():
-            return _last_end(scheduler.lr_lambdas)
+            return span.length if (span := _span_of(scheduler)) else None
         case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
             return None
         case lr_scheduler.ConstantLR():
@@ -149,41 +146,12 @@ def length_of(scheduler: Any) -> int | None:
     return next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
 
 
-def _last_end(factors: Iterable[Callable[[int], float]]) -> int | None:
-    """But none past which a rate would be negative."""
-    ends = [(factor, end) for factor in {id(each): each for each in factors}.values() if (end := _end_of(factor))]
-    for factor, end in sorted(ends, key=lambda each: each[1]):
-        with suppress(*UNDEFINED):
-            if factor(end + 1) >= 0:
-                continue
-        return end
-    return max((end for _, end in ends), default=None)
+def step_at(scheduler: LRScheduler, length: int, progress: float) -> int:
+    has_several = isinstance(scheduler, lr_scheduler.LambdaLR) and len(set(map(id, scheduler.lr_lambdas))) > 1
+    span = _span_of(scheduler) if has_several else None
+    return Span(length, span.first_stop if span else None).step_at(progress)
 
 
-def _end_of(factor: Callable[[int], float]) -> int | None:
-    """Where it reaches zero, or settles on a floor after a gradual fall.
-
-    Not one that only dwindles until it underflows, or drops in stairs. One that starts again must stay at zero.
-    """
-    last, falls, has_restarted = 0.0, list[float](), False
-    with suppress(*UNDEFINED):
-        for step in _tried_steps():
-            if (now := factor(step)) <= 0 < last and not (has_restarted and factor(step + 1) > 0):
-                return step if last > 1e-15 else None
-            if now >= last and len(falls) > LEAST_FALLS and not has_restarted:
-                if now - last < max(falls) / 2:
-                    return step - 1 if falls[-1] > 1e-14 else None
-                has_restarted = True
-            if now >= last:
-                falls.clear()
-            else:
-                falls.append(last - now)
-            last = now
-    return None
-
-
-def _tried_steps() -> Iterator[int]:
-    yield from range(step := EXACT_STEPS)
-    while step < LONGEST_FUNCTION:
-        yield step
-        step += int(STRIDE_SHARE * step)
+@lru_cache(64)
+def _span_of(scheduler: lr_scheduler.LambdaLR) -> Span | None:
+    return span_of(scheduler.lr_lambdas)

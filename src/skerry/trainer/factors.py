@@ -1,0 +1,114 @@
+"""How long the schedule is that a `LambdaLR`'s functions describe. All groups are always at the same step of it."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from skerry.planning.compute import FEWEST_UPDATES
+
+LEAST_FALLS = 4  # steps in a row
+LONGEST = 1 << 30  # steps, within which an end is looked for
+EXACT_STEPS, STRIDE_SHARE = 1 << 18, 1 / 4096  # a function is tried at each of the first steps, and then in strides
+GLANCE_SHARE, GLANCE_REACH = 1 / 64, 64  # the strides of a look beyond an end, and how many times as far it goes
+PART = 4  # a group that starts late or stops early does so at about this part of the run
+
+Factor = Callable[[int], float]
+
+
+@dataclass(frozen=True)
+class Span:
+    length: int
+    first_stop: int | None = None  # where one group's rate ends at zero, while others go on
+
+    def step_at(self, progress: float) -> int:
+        """A group that stops early is not hurried for the sake of a long schedule beside it."""
+        step, stop = progress * self.length, self.first_stop
+        if stop and (share := min(stop / FEWEST_UPDATES, 1 / PART)) > stop / self.length:
+            after = (progress - share) / (1 - share)
+            step = stop * progress / share if after < 0 else stop + after * (self.length - stop)
+        return min(self.length - 1, int(step))
+
+
+def span_of(given: Iterable[Factor]) -> Span | None:
+    """To the latest end of any function, if the groups that go on beyond it have had their turn by then."""
+    factors = list({id(each): each for each in given}.values())
+    ends = [(factor, _end_of(factor)) for factor in factors]
+    if not (latest := max(end or 0 for _, end in ends)):
+        return None
+    start = max((_start_of(factor, latest) for factor, end in ends if not end), default=0)
+    length = PART * start if 2 * start > latest else latest
+
+    def is_unusable(step: int) -> bool:
+        return any((value := _value(factor, step)) is None or value < 0 for factor in factors)
+
+    if start >= latest and length <= FEWEST_UPDATES and not is_unusable(FEWEST_UPDATES):
+        return None
+    if is_unusable(length):
+        length = max(1, bisect_left(range(length), True, key=is_unusable) - 1)
+    stops = [end for factor, end in ends if end and end < length and not _value(factor, end)]
+    return Span(length, min(stops, default=None))
+
+
+def _start_of(factor: Factor, latest: int) -> int:
+    """Where it first has half of its highest value."""
+    values = dict(_glance(factor, 0, latest))
+    return next((step for step, value in values.items() if 2 * value >= max(values.values())), 0)
+
+
+def _end_of(factor: Factor) -> int | None:
+    """Where it reaches zero, stops being defined, or settles on its last floor after a gradual fall.
+
+    Not one that only dwindles until it underflows, drops in stairs, or is switched on and off.
+    One that starts again must stay at zero.
+    """
+    last, falls, has_restarted = 0.0, list[float](), False
+    last_step, last_fall, has_rested = 0, 0, False
+    for step in _steps(0, LONGEST, STRIDE_SHARE, EXACT_STEPS):
+        try:
+            now = float(factor(step))
+        except OverflowError:
+            break
+        except Exception:
+            return last_step if last_step and last > 1e-15 else None
+        is_gradual = len(falls) > LEAST_FALLS
+        if now <= 0 < last and not (has_restarted and (_value(factor, step + 1) or 0) > 0):
+            if now < 0 or is_gradual or not any(value > 0 for _, value in _glance(factor, step, step)):
+                return step if last > 1e-15 else None
+        elif now >= last and is_gradual and not has_restarted:
+            if now - last >= max(falls) / 2:
+                has_restarted = True
+            elif max(falls[-2:]) <= 1e-14:  # the last fall alone may be one of rounding
+                return None
+            elif _value(factor, step + 1) != now or all(2 * value > now for _, value in _glance(factor, step, step)):
+                return step - 1 if falls[-1] > 1e-14 else step - 2
+            else:
+                has_rested = True
+        if now >= last:
+            falls.clear()
+        else:
+            falls.append(last - now)
+            last_fall = step
+        last, last_step = now, step
+    return last_fall + last_fall // PART if has_rested and last_fall < LONGEST // PART else None
+
+
+def _glance(factor: Factor, first: int, end: int) -> Iterator[tuple[int, float]]:
+    for step in _steps(first, GLANCE_REACH * max(end, FEWEST_UPDATES // PART), GLANCE_SHARE, first + 2):
+        if (value := _value(factor, step)) is None:
+            return
+        yield step, value
+
+
+def _value(factor: Factor, step: int) -> float | None:
+    """It may fail in any way at a step that the loop never gets to."""
+    try:
+        return float(factor(step))
+    except Exception:
+        return None
+
+
+def _steps(first: int, end: int, stride_share: float, exact_until: int) -> Iterator[int]:
+    yield from range(first, step := exact_until)
+    while step < end:
+        yield step
+        step += max(1, int(stride_share * step))
