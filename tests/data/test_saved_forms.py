@@ -227,3 +227,38 @@ def test_months_without_a_year_are_read_unless_they_cross_new_year(tmp_path, nam
     files = {f"{day:{name}}.csv": [f"{day:%d.%m.};{n};0"] for n, day in enumerate(days)}
     with pytest.raises(BadInput, match="has the year too") if first else nullcontext():
         assert numbers(read(tmp_path, files, time="time", time_format="%d.%m.")) == list(range(12))
+
+
+@pytest.mark.parametrize("healthy", ["", "None"])
+def test_a_class_that_was_saved_as_null_is_not_dropped(tmp_path, healthy):
+    def rows(labels, **options):
+        pyarrow.parquet.write_table(pa.table({"n": [1, 2, 3], "y": labels}), tmp_path / "a.parquet")
+        return numbers(read(tmp_path, {}, regression=False, classes=[healthy, "gear"], missing="drop", **options))
+
+    with pytest.raises(BadInput, match='"y" has nulls'):
+        rows([None, "gear", None])
+    assert rows([None, "gear", None], missing_values={"y": "null"}) == [2]
+    assert rows([healthy, "gear", None]) == [1, 2]
+
+
+def test_a_partitions_folder_gives_its_column(tmp_path):
+    days = [1, 1, 2, 2]
+    table = pa.table({"turbine": ["T 1"] * 4 + ["T/2"] * 4, "day": days * 2, "t": [0, 1, 2, 3] * 2, "n": range(8)})
+    pyarrow.parquet.write_to_dataset(table, tmp_path, ["turbine", "day"])
+    rows = read(tmp_path, {}, label="day", time="t", group="turbine", window=4)
+    assert sorted(numbers(rows)) == list(range(8)) and len(rows) == 2
+
+
+def test_times_may_name_their_zone(tmp_path):
+    times = ["01:30 CEST", "02:00 CEST", "02:30 CEST", "02:00 CET", "02:30 CET", "02:00 UTC"]
+    files = {"a.csv": [f"2026-10-25 {time};{n};0" for n, time in enumerate(times)]}
+    with pytest.raises(BadInput, match='time_format="%Y-%m-%d %H:%M %Z"'):
+        read(tmp_path, files, time="time")
+    assert numbers(read(tmp_path, files, time="time", time_format="%Y-%m-%d %H:%M %Z", window=6)) == list(range(6))
+
+
+def test_a_file_that_spaces_divide_is_told_what_to_pass(tmp_path):
+    files = {"a.txt": ["1 5", "2 6"]}
+    with pytest.raises(BadInput, match=r"divided by spaces.*skip_lines=1"):
+        read(tmp_path, files, "n y")
+    assert numbers(read(tmp_path, files, "n y", names=["n", "y"], skip_lines=1)) == [1, 2]

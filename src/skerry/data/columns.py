@@ -3,7 +3,7 @@
 import os
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -57,6 +57,8 @@ class Converter:
         self._marks: dict[str, dict[str, list[tuple[fields.Marked, str, Path]]]] = {}  # by column and mark
         self._kinds_of_time: set[bool] = set()
         self._read: set[str] = set()  # the keys of the columns
+        self._nulls: dict[str, Path] = {}  # by column of words: the first table with a null in it
+        self._blanks: set[str] = set()  # the columns in which a table has spelt a listed word that looks like a gap
 
     @property
     def group_names(self) -> list[str]:
@@ -103,6 +105,27 @@ class Converter:
         for name, values in record.items():
             records[name] = values
         return records
+
+    def check(self) -> None:
+        """Once all are read."""
+        self.clock.check(self.files)
+        for name, file in self._nulls.items():
+            if name not in self._blanks:
+                raise BadInput(
+                    f'{file}: "{name}" has nulls, and never the listed word that is empty or looks like a gap. '
+                    "Tools such as pandas save that word as null. If so, save the file with the word in place of "
+                    f'each null. If the nulls are gaps, pass missing_values={{"{name}": "null"}}.'
+                )
+
+    def _positions(self, chunk: Chunk, name: str, known: Sequence[str], problem: str) -> NDArray[np.float64]:
+        found = fields.positions(chunk[name], known, problem, options := self._options.for_column(name))
+        like_gaps = fields.GAPS if name in options.labels else ("",)
+        blanks = [place for place, word in enumerate(known) if column_key(word) in like_gaps]
+        if blanks and not chunk.delimiter and "null" not in map(column_key, options.missing_values):
+            self._blanks.update([name] if np.isin(found, blanks).any() else [])
+            if getattr(chunk[name], "null_count", 0):
+                self._nulls.setdefault(name, chunk.file)
+        return found
 
     def _check_columns(self, chunk: Chunk) -> None:
         options = self._options
@@ -193,7 +216,7 @@ class Converter:
         with self._column(chunk, name, f"{advice}, or add the cell's text to missing_values=[...]") as column:
             if (known := options.categories.get(column_key(name))) is None:
                 return self._stored(name, fields.numbers(column, options), options.dtype)
-            found = fields.positions(column, known, "is not one of its categories. Add it to categories=", options)
+            found = self._positions(chunk, name, known, "is not one of its categories. Add it to categories=")
             one_hot = np.where(np.isnan(found)[:, None], np.nan, found[:, None] == np.arange(len(known)))
             return self._stored(name, one_hot, options.dtype)
 
@@ -208,9 +231,7 @@ class Converter:
             if options.classes is None:
                 values = fields.numbers(column, options)
             else:
-                values = fields.positions(
-                    column, options.classes, "is not one of the classes. Add it to classes=", options
-                )
+                values = self._positions(chunk, name, options.classes, "is not one of the classes. Add it to classes=")
             if options.regression:
                 return self._stored(name, values, "float32")
             values = values.astype(np.float64)

@@ -148,7 +148,7 @@ def _records(chunks: Iterable[Chunk], converter: Converter, options: Options) ->
             shapes = records.dtype["features"].shape, first["features"].shape
             raise BadInput(f"{chunk.file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
         yield chunk.file, records
-    converter.clock.check(converter.files)
+    converter.check()
 
 
 def _without_copies(

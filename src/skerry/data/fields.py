@@ -29,11 +29,17 @@ BOOLEANS = {"true": "1", "false": "0", "yes": "1", "no": "0", "on": "1", "off": 
 _SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
 _DATE = re.compile(
     r"(\d{1,4})([-./ ])(\d{1,2}|[A-Za-z]{3,9})[-./ ](\d{1,4})"
-    r"(?:(,? |T)\d{1,2}:\d\d(:\d\d)?([.,]\d+)?( [AP]M)?)?"
+    r"(?:(,? |T)\d{1,2}:\d\d(:\d\d)?([.,]\d+)?( [AP]M)?( [A-Z]{3,4})?)?"
 )
 WHOLE_CODE = r"^(-?\d+)[.,]00?$"  # beside a gap, pandas writes 101 as 101.0
 _DAYS_END = r"(\d,?[ T])24(:00(?::00(?:[.,]0+)?)?(?:$|[-+Z ]))"
 _SHORTHANDS = {"%F": "%Y-%m-%d", "%T": "%H:%M:%S", "%R": "%H:%M", "%D": "%m/%d/%y", "%e": "%d"}  # of C's strptime
+_ZONE_HOURS = {  # strptime reads only this machine's zone, and ignores it. CST and IST are several zones each
+    0: "UTC GMT WET", 1: "CET MEZ WEST BST", 2: "CEST MESZ EET", 3: "EEST", 10: "AEST", 11: "AEDT",
+    -4: "EDT", -5: "EST", -6: "MDT", -7: "MST PDT", -8: "PST",
+}  # fmt: skip
+_OFFSETS = {name: f"{hours:+03}00" for hours, names in _ZONE_HOURS.items() for name in names.split()}
+_ZONE = re.compile(rf"(?<![A-Z])({'|'.join(_OFFSETS)})(?![A-Z])")
 _COMPACT_ENDS = "%m%d%H%M%S", "%m%d%H%M", "%m%d%H", "%m%d"  # of stamps in digits, after the year
 
 
@@ -293,6 +299,8 @@ def parsed_time(word: str, time_format: str) -> datetime | None:
     try:
         if time_format == "%s":
             return datetime.fromtimestamp(int(word), UTC)
+        if "%Z" in time_format and "%z" not in time_format and (zone := _ZONE.search(word)):
+            word, time_format = word.replace(zone[0], _OFFSETS[zone[0]]), time_format.replace("%Z", "%z")
         return datetime.strptime(word, time_format)
     except (ValueError, OverflowError, re.error):
         return None
@@ -312,9 +320,9 @@ def _compact_format(stamps: NDArray[np.float64]) -> str | None:
 def _likely_formats(cell: str) -> str:
     if not (found := _DATE.fullmatch(cell)):
         return 'time_format="%d/%m/%Y %H:%M"'
-    first, mark, month, last, space, with_seconds, fraction, half_day = found.groups()
+    first, mark, month, last, space, with_seconds, fraction, half_day, zone = found.groups()
     rest = ":%S" * bool(with_seconds) + (f"{fraction[0]}%f" if fraction else "") + " %p" * bool(half_day)
-    clock = f"{space}{'%I' if half_day else '%H'}:%M{rest}" if space else ""
+    clock = f"{space}{'%I' if half_day else '%H'}:%M{rest}{' %Z' * bool(zone)}" if space else ""
     year = "%Y" if len(last) == 4 else "%y"
     orders = [("%Y", "%m", "%d")] if len(first) == 4 else [("%d", "%m", year), ("%m", "%d", year)]
     formats = [f'time_format="{mark.join(order)}{clock}"' for order in orders]

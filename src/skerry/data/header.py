@@ -261,6 +261,12 @@ def _best_header(head: list[str], shown: Path, options: Options) -> Header:
             f'{shown}: there is no column "{absent}" in any header. Name the columns with label="..." and '
             "features=[...], pass names=[...] if the file has no header, or choose the files with a pattern like *.csv."
         )
+        spaced = (line for line, cells in split_rows(head, " ") if wanted <= set(map(column_key, cells)))
+        if wanted and (line := next(spaced, None)):
+            raise BadInput(
+                f"{shown}: its columns seem to be divided by spaces. Put commas between them, or, if one space divides "
+                f"them and no cell holds one, pass names=[...] and skip_lines={line}."
+            )
         if best and not any(map(_NUMBER_LIKE.match, best.names)):
             raise QuotingError(f"{problem} It has: {list_names(best.names)}.", problem)
         raise BadInput(problem)

@@ -1,12 +1,15 @@
 """Reads a Parquet, NumPy, zip or text file from end to end, a few megabytes at a time."""
 
 import lzma
+import os
 import shutil
 import tempfile
 import zipfile
 import zlib
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +19,7 @@ from skerry.data.compressed import uncompressed_name, unpacked
 from skerry.data.delimited import read_delimited
 from skerry.data.fields import Chunk, Column
 from skerry.data.files import find_files, label_files
-from skerry.data.options import Notes, Options
+from skerry.data.options import Notes, Options, column_key
 from skerry.data.snapshot import Snapshot
 from skerry.data.summaries import Averages
 from skerry.errors import BadInput, raise_if_of_disk
@@ -68,7 +71,17 @@ def read_chunks(
 def _read_parquet(path: Path, shown: Path) -> Iterator[Chunk]:
     with pyarrow.parquet.ParquetFile(path, buffer_size=1 << 16, pre_buffer=False) as file:
         for batch in file.iter_batches(8192, use_threads=False):
-            yield Chunk.of(shown, zip(batch.schema.names, batch.columns, strict=True))
+            chunk = Chunk.of(shown, zip(batch.schema.names, batch.columns, strict=True))
+            yield replace(chunk, indexes=[*chunk.indexes, *_partitions(shown, batch)])
+
+
+def _partitions(file: Path, batch: pa.RecordBatch) -> Iterator[tuple[str, Column]]:
+    """A partitioned table keeps some columns in its folders' names, as in turbine=T1/part-0.parquet."""
+    own = set(map(column_key, batch.schema.names))
+    for name, value in dict(part.split("=", 1) for part in file.parent.parts if "=" in part).items():
+        if column_key(name := unquote(name)) not in own:
+            cell = "" if value == "__HIVE_DEFAULT_PARTITION__" else unquote(os.fsencode(value))
+            yield name, pa.repeat(cell, len(batch))
 
 
 def _read_arrays(shown: Path, files: Mapping[str, Path]) -> Iterator[Chunk]:
