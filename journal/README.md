@@ -653,3 +653,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 ## Bugs and decisions of 0.12.0
 
+- [One group's short schedule kept another's rate at 0](bug-one-group-ends-all.md)
+- [Planning spoiled a part that all of a task's models share](bug-planning-spoils-a-shared-part.md)
+- [Dropout in a first layer got a parent refused](bug-dropout-taken-for-a-jolt.md)
+- [A class that was saved as null was dropped, and three forms of files had no remedy](bug-nulls-partitions-and-zones.md)

@@ -81,10 +81,18 @@ def test_and_a_site_then_refuses_to_ruin_it(trained):
         is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
 
 
-@pytest.mark.parametrize(("mean", "faults"), [(3, 40), (100, 0), (100, 2), (100, 40)])
-def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, faults):
+class Dropping(nn.Linear):
+    def forward(self, rows):
+        return nn.functional.dropout(super().forward(rows), 0.2, self.training)
+
+
+@pytest.mark.parametrize(
+    ("mean", "faults", "first"),
+    [(3, 40, nn.Linear), (6, 40, nn.Linear), (6, 40, Dropping), *((100, faults, nn.Linear) for faults in (0, 2, 40))],
+)
+def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, faults, first):
     def build():
-        return nn.Sequential(nn.Linear(8, 64), nn.ReLU(), nn.Linear(64, 2))
+        return nn.Sequential(first(8, 64), nn.ReLU(), nn.Linear(64, 2))
 
     torch.manual_seed(0)
     labels, old = (torch.arange(2000) < faults).long(), build()
@@ -93,7 +101,7 @@ def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, fau
     save_file(old.state_dict(), path := tmp_path / "old.safetensors")
     (task := task_of(has_rows=False))._module.build_model = build
     model = initial_model(task, 0, path)
-    with pytest.raises(BadInput, match="the parent's layers got no scales") if mean > 3 else nullcontext():
+    with pytest.raises(BadInput, match="the parent's layers got no scales") if mean > 6 else nullcontext():
         is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
 
 

@@ -39,7 +39,7 @@ from skerry.tasks.switching import check_modes_keep_weights
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference, make_probe
-from skerry.tasks.undo import random_state_kept
+from skerry.tasks.undo import modes_kept, random_state_kept
 from skerry.tensors.scales import Scales, fold, unfold
 from skerry.tensors.state import State, state_digest
 
@@ -153,14 +153,15 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
     for name, values in state.items():
         if np.isnan(values).any():
             raise BadInput(f"{init_from or task.name}: the initial {name} holds NaN. Start from finite weights.")
-    with random_state_kept():
-        check_modes_keep_weights(build_seeded(task, 0))
     if (parent := parent_of(task.build_model(), init_from) if init_from else None) and parent.changes:
         log.warning("%s", parent.changes)
     if unlike := layout.inheritance.unlike:
         log.warning(UNLIKE, unlike)
     idle, scaled = parent.idle_scales(layout) if parent else {}, tuple(each.name for each in layout.scalings)
-    form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
+    with random_state_kept(), modes_kept(model):
+        check_modes_keep_weights(build_seeded(task, 0))
+        form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
+    load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 
 

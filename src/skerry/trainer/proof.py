@@ -239,8 +239,10 @@ class _Trials:
         recipe = Recipe(model, None, self._task.build_optimizer, self._objective.loss, 1, True, settings)
         recipe.backward(batch)
         layer, readings = calls[0]
-        before, *_ = floats_in(layer(readings))
-        recipe.update(0)
+        with random_state_kept():  # so that any dropout in the layer is the same both times
+            before, *_ = floats_in(layer(readings))
+        with random_state_kept():
+            recipe.update(0)
         after, *_ = floats_in(layer(readings))
         most = OWN_JOLT if self._task.build_optimizer else MOST_JOLT
         return bool(0 < most * (before - before.mean(0)).norm() < (after - before).norm())
