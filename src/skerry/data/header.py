@@ -262,7 +262,7 @@ def _best_header(head: list[str], shown: Path, options: Options) -> Header:
             "features=[...], pass names=[...] if the file has no header, or choose the files with a pattern like *.csv."
         )
         spaced = (line for line, cells in split_rows(head, " ") if wanted <= set(map(column_key, cells)))
-        if wanted and (line := next(spaced, None)):
+        if wanted and (line := next(spaced, 0)):
             raise BadInput(
                 f"{shown}: its columns seem to be divided by spaces. Put commas between them, or, if one space divides "
                 f"them and no cell holds one, pass names=[...] and skip_lines={line}."
