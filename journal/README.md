@@ -657,3 +657,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Planning spoiled a part that all of a task's models share](bug-planning-spoils-a-shared-part.md)
 - [Dropout in a first layer got a parent refused](bug-dropout-taken-for-a-jolt.md)
 - [A class that was saved as null was dropped, and three forms of files had no remedy](bug-nulls-partitions-and-zones.md)
+- [A test waited for an event that a sound site need not log](bug-test-waits-for-an-overtaken-site.md)
