@@ -7,8 +7,7 @@ rounding hid a floor of 0.3, a plateau passed for the last floor, a switch passe
 
 **Fix.** `trainer/factors.py` now looks beyond an end. All groups stay at one step of the user's schedule, so each set of rates is one that plain training has too.
 
-- If a group only starts after the seeming end, and within 512 steps, there is no end, and the schedule moves once an update.
-- If one starts later than that, or in the second half, the schedule is made four times as long as that start.
+- If a group without an end starts only in the second half, or later, the schedule is made four times as long as that start. Not if all others have long stopped by then.
 - A group that stops early keeps its own steps, up to a quarter of the run, and only the rest is hurried.
 - No schedule goes past a step at which a rate is negative or undefined.
 
@@ -16,15 +15,15 @@ These are accuracies of a two-layer net with Adam, on one seed, in one process. 
 
 | The first layer's factor; the second's | Before | Now | Plain |
 | --- | --- | --- | --- |
-| Starts at 100; falls to 0.25 by 75 | 27.2 | 94.7 | 94.7 |
+| Starts at 100; falls to 0.25 by 75 | 27.2 | 94.4 | 94.7 |
 | The same, 10 times as long | 27.3 | 94.5 | 96.2 |
 | 100 times as long | 27.2 | 94.4 | 96.8 |
-| The same two, swapped | 89.9 | 95.5 | 95.5 |
+| The same two, swapped | 89.9 | 96.3 | 95.5 |
 | Starts at 70; falls to 0.25 by 75 | 87.4 | 94.5 | 94.7 |
-| Starts at 100; stops at 100 | 27.0 | 93.7 | 93.7 |
-| Rises from 200 to 400; a cosine to 0.1 by 150 | 28.1 | 95.2 | 95.2 |
-| Warms up for 1,000; falls to 0.25 by 15 | 46.2 | 94.1 | 94.1 |
-| 0.001 until 300; falls to 0.25 by 75 | 28.4 | 94.7 | 94.7 |
+| Starts at 100; stops at 100 | 27.0 | 94.2 | 93.7 |
+| Rises from 200 to 400; a cosine to 0.1 by 150 | 28.1 | 95.0 | 95.2 |
+| Warms up for 1,000; falls to 0.25 by 15 | 46.2 | 94.2 | 94.1 |
+| 0.001 until 300; falls to 0.25 by 75 | 28.4 | 94.5 | 94.7 |
 | Starts at 700; a cosine of 1,000 | 93.9 | 95.0 | 92.1 |
 | Falls to 0 by 1,000; by a million | 28.1 | 96.8 | 97.4 |
 | Stops at 300; a cosine of 50,000 | 31.4 | 92.7 | 93.2 |
@@ -40,6 +39,8 @@ These are accuracies of a two-layer net with Adam, on one seed, in one process. 
 | Both restart a cosine every 500 | 92.5 | 92.5 | 97.7 |
 
 The other 16 schedules that were tried end at most a point below plain training.
+
+**Tried and undone.** At first a schedule with a start after its seeming end moved once an update, just as in plain training. On crowded cores three sites of four made under 100 updates, so the average scored 28 again.
 
 **Not chosen.** A pace for each function by itself: a thaw at step 10,000 beside a decay of 100,000 would never come. Never slowing a schedule: under Lightning, which counts epochs, a small site's head would stop early.
 

@@ -147,11 +147,16 @@ def test_one_groups_short_schedule_holds_back_no_other(late, early, scale):
     assert (rates[0] >= 0.5).float().mean() > 0.6 and (rates[1] > 0).sum() >= 100
 
 
-def test_a_schedule_that_begins_anew_at_its_seeming_end_is_as_in_plain_training():
-    factors = [lambda at: float(at >= 100), lambda at: max(0.25, 1 - at / 100)]
-    assert rates_of_groups(factors).equal(torch.tensor([[each(at) for at in range(2048)] for each in factors]))
+def test_a_late_group_trains_also_on_a_machine_that_makes_few_updates():
+    late, _ = rates_of_groups([lambda at: float(at >= 100), lambda at: max(0.25, 1 - at / 100)], updates=60)
+    assert late.mean() == pytest.approx(0.75, abs=0.02)
 
 
 def test_one_groups_long_schedule_hurries_no_other():
     short, long = rates_of_groups([lambda at: max(0, 1 - at / 300), lambda at: 1 - at / 200_000])
     assert (short > 0).sum() == pytest.approx(300, abs=1) and 0 < long[-1] < 0.001
+
+
+def test_a_group_that_would_start_long_after_all_others_have_stopped_stays_frozen():
+    frozen, other = rates_of_groups([lambda at: float(at >= 10_000), lambda at: max(0, 1 - at / 1000)], updates=50)
+    assert not frozen.any() and other.all()

@@ -30,19 +30,18 @@ class Span:
 
 
 def span_of(given: Iterable[Factor]) -> Span | None:
-    """To the latest end of any function, if the groups that go on beyond it have had their turn by then."""
+    """To the latest end of any function, or further if a group that goes on beyond it has hardly started by then."""
     factors = list({id(each): each for each in given}.values())
     ends = [(factor, _end_of(factor)) for factor in factors]
     if not (latest := max(end or 0 for _, end in ends)):
         return None
     start = max((_start_of(factor, latest) for factor, end in ends if not end), default=0)
-    length = PART * start if 2 * start > latest else latest
+    goes_on = any(_value(factor, 2 * latest) for factor in factors)  # or a later start is meant never to come
+    length = PART * start if goes_on and 2 * start > latest else latest
 
     def is_unusable(step: int) -> bool:
         return any((value := _value(factor, step)) is None or value < 0 for factor in factors)
 
-    if start >= latest and length <= FEWEST_UPDATES and not is_unusable(FEWEST_UPDATES):
-        return None
     if is_unusable(length):
         length = max(1, bisect_left(range(length), True, key=is_unusable) - 1)
     stops = [end for factor, end in ends if end and end < length and not _value(factor, end)]
