@@ -12,4 +12,4 @@ It does not wait aligning's whole time, since a repeated order does not spread, 
 
 **Cost.** After `finish`, a fleet whose trainers never come keeps its average up to ten minutes later.
 
-**Test.** `test_an_order_that_came_in_aligning_leaves_trainers_ten_minutes_to_start_and_score`.
+**Test.** `test_an_order_that_came_in_aligning_leaves_trainers_time_to_start_and_score`.

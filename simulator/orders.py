@@ -23,10 +23,12 @@ def give_order(
     quick: bool = False,
     gives_up: bool = False,
     excused: tuple[int, ...] = (),
+    number: int = 0,
 ) -> None:
     """Hand it to one site, if that is running. The real command tells three, so this is the harder case."""
     machine = fleet.machines[site]
-    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE, quick, gives_up, excused)
+    signature = b"forged" if forged else GENUINE
+    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), signature, quick, gives_up, excused, number)
     if not forged:
         fleet.cutoff_s = min(fleet.cutoff_s, cutoff_s)
 

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.formats.messages import FinishReply
+from skerry.net.transport import Unreachable
 from tests.ops.projects import skerry_json
 
 
@@ -63,3 +64,23 @@ def test_nor_does_repeating_it_from_another_copy_of_the_bundle_end_aligning(proj
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     for observer in (shutil.copytree(project.observer, tmp_path / "copy"), project.observer):
         assert not skerry_json("finish", observer)["quick"] and orders
+
+
+@pytest.mark.parametrize("sign", ["named", "no quorum", "silence", "one holds"])
+def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypatch, sign):
+    project.provision()
+    cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
+
+    async def ask(site, request, kind):
+        if sign == "silence" and site:
+            raise Unreachable("no answer")
+        orders.extend(filter(None, [request.order]))
+        wait = {"lacks_cells": sign == "named" and not site, "awaited": (1, 2) * (sign == "no quorum")}
+        is_holding = sign == "one holds" and not site
+        return FinishReply(cutoff_s, cutoff_s + 1, True, is_holding=is_holding, absent=(0,), number=site == 0, **wait)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    assert not skerry_json("finish", project.observer)["quick"]
+    assert {(order.quick, order.number, order.excused) for order in orders} == {
+        (False, 2, (0,) * (sign == "one holds"))
+    }

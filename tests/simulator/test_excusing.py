@@ -4,7 +4,7 @@ import pytest
 
 from simulator.orders import give_order
 from simulator.plans import planned_passes
-from skerry.merge.holding import HELD, Stakes
+from skerry.merge.holding import HELD, PACED, Stakes
 from tests.simulator.telling import status
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, waits
 from tests.simulator.test_holding import hold, own_classes  # noqa: F401
@@ -43,18 +43,38 @@ def test_the_wait_for_many_sites_is_named_and_ended_like_any_other(monkeypatch):
             come_back()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order excuses a site for good")
+@KINDS
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.usefixtures("own_classes")
-def test_an_excused_site_that_has_returned_is_awaited_again():
+def test_an_excused_site_that_has_returned_is_awaited_again(whole, cells, restarts):
+    with fleet_of(whole, cells, size=5, spare_models=1) as (fleet, trouble):
+        witness, site = fleet.plan.cells[0][:2]
+        make_passes(fleet, 2)
+        restart = trouble.crash(site, power_loss=True)
+        hold(fleet)
+        give_order(fleet, witness, fleet.cutoff_s, excused=(site,), number=1)
+        restart()
+        before = fleet.annals.passes_of(site)
+        assert fleet.run_until(lambda: fleet.annals.passes_of(site) >= before + 3, 3600)
+        heal = trouble.go_offline(site)
+        fleet.run_for(5)
+        for other in set(range(len(fleet.machines) * restarts)) - {site}:
+            trouble.crash(other, power_loss=True)()
+        fleet.run_for(400)
+        passes = fleet.annals.most_passes
+        assert HELD in waits(fleet) and passes < planned_passes(fleet.plan) - 2
+        give_order(fleet, witness, fleet.cutoff_s, excused=(site,), number=2)
+        assert fleet.run_until(lambda: fleet.annals.most_passes >= passes + 2, 200)
+        heal()
+
+
+@pytest.mark.usefixtures("own_classes")
+def test_a_slow_site_that_sets_the_pace_says_so_and_can_be_excused():
     with fleet_of(False, 1, size=5, spare_models=1) as (fleet, trouble):
         make_passes(fleet, 2)
-        restart = trouble.crash(4, power_loss=True)
-        hold(fleet)
-        give_order(fleet, 0, fleet.cutoff_s, excused=(4,))
-        restart()
-        make_passes(fleet, 20)
-        heal = trouble.go_offline(4)
-        fleet.run_for(100)
-        waited_for = waits(fleet)
+        heal = trouble.slow_down(4, 0.05)
+        assert fleet.run_until(lambda: PACED in waits(fleet), 600)
+        give_order(fleet, 0, fleet.cutoff_s, excused=(4,), number=1)
+        make_passes(fleet, fleet.annals.most_passes + 16)
+        assert PACED not in waits(fleet) and fleet.annals.passes_of(4) < fleet.annals.most_passes - 8
         heal()
-    assert HELD in waited_for

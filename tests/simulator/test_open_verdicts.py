@@ -159,7 +159,6 @@ def test_verify_fails_an_average_without_a_rival_and_not_one_that_won(passes, ch
     assert aligned_check(fleet.finals[0].manifest) == check
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after --quick, hung trainers get only the shortest wait")
 def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes():
     outcome, _ = run_seed(33001706, whole=True)
     assert not outcome.broken

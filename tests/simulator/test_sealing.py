@@ -5,8 +5,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from simulator.healing import FAULTS
 from simulator.orders import give_order
 from simulator.plans import HOUR_S
+from simulator.stand_ins import weight_of
 from skerry.budget.meter import Purpose
 from skerry.formats.align import Candidate
 from skerry.formats.withheld import Withheld
@@ -189,13 +191,13 @@ def test_bytes_that_no_trainer_scores_do_not_ship(quick):
         restart(trouble, range(12))
         fleet.run_for(60)
         if quick:
-            give_order(fleet, 0, fleet.cutoff_s, quick=True)
+            give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
         assert sealed_passes(fleet) == [] and final(fleet).cut_short == UNSCORED
         assert (sealing_s(fleet) < 300) == quick
 
 
-@pytest.mark.parametrize(("start_s", "sealed"), [(300, [1000]), (DAY_S, [])])
-def test_an_order_that_came_in_aligning_leaves_trainers_ten_minutes_to_start_and_score(start_s, sealed):
+@pytest.mark.parametrize(("start_s", "sealed"), [(300, [1000]), (1500, [1000]), (DAY_S, [])])
+def test_an_order_that_came_in_aligning_leaves_trainers_time_to_start_and_score(start_s, sealed):
     with sealing(4, duration_s=4 * HOUR_S) as (fleet, trouble):
         until_all(fleet, "averaged")
         give_order(fleet, 0, fleet.cutoff_s, quick=True)
@@ -203,8 +205,30 @@ def test_an_order_that_came_in_aligning_leaves_trainers_ten_minutes_to_start_and
         for machine in fleet.machines:
             machine.trainer_start_s = start_s
         restart(trouble, range(4))
+        if not sealed:
+            fleet.run_for(LEAST_TRAINERS_S)
+            give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
         assert sealed_passes(fleet) == sealed
-        assert sealing_s(fleet) < 2 * LEAST_TRAINERS_S < fleet.plan.align.duration_s
+        assert (
+            sealing_s(fleet) < 2 * LEAST_TRAINERS_S + start_s * (start_s == 1500) and fleet.plan.align.duration_s > 1500
+        )
+
+
+@pytest.mark.parametrize("fault", ["trainers fail", "trainers hang", "full disks"])
+def test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart(fault):
+    with sealing(5, 5, duration_s=4 * HOUR_S) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        heal = FAULTS[fault](trouble, giants := sorted(range(5), key=weight_of)[-2:])
+        run_to(fleet, "sealing")
+        give_order(fleet, 0, fleet.cutoff_s, quick=True)
+        fleet.run_for(900)
+        assert not fleet.finals and status(fleet, min(range(5), key=weight_of)).waiting
+        starts = [trouble.crash(site) for site in giants]
+        heal()
+        fleet.run_for(150)
+        for start in starts:
+            start()
+        assert sealed_passes(fleet) == [1000]
 
 
 def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_are_down():

@@ -8,6 +8,7 @@ from functools import cached_property
 from random import Random
 
 from skerry.budget.account import Account
+from skerry.cell.excuses import Excuses
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
@@ -31,7 +32,7 @@ class Context:
     random: Random
     tasks: Background
     emit: Emit
-    excused: set[int] = field(default_factory=set, compare=False)  # by the observer: the passes wait for them no more
+    excuses: Excuses = field(default_factory=Excuses, compare=False)
 
     @cached_property
     def members(self) -> tuple[int, ...]:

@@ -1,8 +1,10 @@
 """The observer's order to end training early, and how it spreads from neighbour to neighbour.
 
 An order moves the run's cutoff, and a quick one also closes aligning. Of two orders the more drastic wins, and then
-the earlier cutoff, and then the one that excuses more sites, so all sites come to agree. A site that has not heard yet
-is like one whose clock is slow: it may be late for the merge, but it votes as ever.
+the earlier cutoff, the higher number, and the one that excuses more sites, so all sites come to agree. A site that has
+not heard yet is like one whose clock is slow: it may be late for the merge, but it votes as ever.
+
+An excused site that is in the passes again tells its neighbours, and those in other cells tell theirs.
 
 A site tells each neighbour until that neighbour has answered. One that loses the order with its disk greets its
 neighbours without `Standing.has_order`, and is told again.
@@ -24,9 +26,9 @@ from skerry.fleet.cells import majority
 from skerry.formats.messages import OBSERVERS, Finish, FinishReply, Order, Readiness
 from skerry.net.transport import Refusal
 from skerry.storage.disk import Disk
-from skerry.waiting import until
+from skerry.waiting import change, until
 
-KEY = "order"
+KEY, RETURNED_KEY = "order", "order/returned"
 
 
 class FinishOrder:
@@ -44,11 +46,18 @@ class FinishOrder:
     async def open(self, is_for_this_run: Callable[[Order], bool]) -> None:
         """An order that was taken stands, even if its key has been retired since."""
         self._is_for_this_run = is_for_this_run
-        (stored,) = await self._control_db.get([KEY])
+        stored, returned = await self._control_db.get([KEY, RETURNED_KEY])
         if stored and is_for_this_run(order := msgspec.msgpack.decode(stored, type=Order)):
             self._obey(order)
+            self._context.excuses.sites -= msgspec.msgpack.decode(returned, type=set[int]) if returned else set()
 
-    def spread(self) -> None:
+    async def keep_spreading(self) -> None:
+        while True:
+            self._spread()
+            await change(self._context.excuses.withdrawn)
+            await self._save()
+
+    def _spread(self) -> None:
         for peer in self._context.topology.neighbours(self._context.me):
             self.tell(peer)
 
@@ -57,18 +66,37 @@ class FinishOrder:
             self._untold.add(peer)
             self._context.tasks.spawn(self._keep_telling(peer))
 
-    async def answer(self, peer: int, request: Finish, *, held_for: Collection[int]) -> FinishReply:
+    async def answer(self, peer: int, request: Finish, *, held_for: Collection[int], lacks_cells: bool) -> FinishReply:
         if request.order:
             if not (self._is_genuine(request.order) or self._is_fleets(peer, request.order)):
                 raise Refusal("the order was not signed for this run with the observer's present key")
             await self._take(request.order)
+            await self._readmit(peer, request)
         clock, standing = self._clock, self._context.peers.standing
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
         down = [member for member in self._context.members if not self._context.peers.is_up(member)]
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
         stage = clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness()
-        absent = tuple(sorted({*held_for, *down, *self._context.excused}))
-        return FinishReply(*stage, bool(held_for), standing.has_order, absent)
+        absent = tuple(sorted({*held_for, *down, *self._context.excuses.sites}))
+        number = self._order.number if self._order else 0
+        return FinishReply(*stage, bool(held_for), standing.has_order, absent, number, lacks_cells)
+
+    async def _readmit(self, peer: int, request: Finish) -> None:
+        excuses = self._context.excuses
+        if request.order == self._order and not excuses.sites.isdisjoint(request.returned):
+            excuses.sites.difference_update(request.returned)
+            if peer not in self._context.members:
+                self._spread()
+            await self._save()
+
+    def _news(self) -> Finish:
+        excused = self._order.excused if self._order else ()
+        return Finish(self._order, tuple(site for site in excused if site not in self._context.excuses.sites))
+
+    async def _save(self) -> None:
+        encode = msgspec.msgpack.encode
+        with suppress(OSError):  # on a full disk, the neighbours remember it
+            await self._control_db.put({KEY: encode(self._order), RETURNED_KEY: encode(self._news().returned)})
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""
@@ -85,20 +113,23 @@ class FinishOrder:
         """The same order by a new key does too, since every site takes that one."""
         if (held := self._order) is None:
             return True
-        new, old = ((not each.gives_up, not each.quick, each.cutoff_s, -len(each.excused)) for each in (order, held))
+        new, old = (
+            (not each.gives_up, not each.quick, each.cutoff_s, -each.number, -len(each.excused))
+            for each in (order, held)
+        )
         return new < old or (new == old and self._is_genuine(order) and not self._is_genuine(held))
 
     async def _take(self, order: Order) -> None:
         if self._prevails(order):
             self._obey(order)
             self._context.emit("finish_ordered", cutoff_s=self._clock.cutoff_s, quick=order.quick)
-            self.spread()
-            with suppress(OSError):  # on a full disk, the neighbours remember it
-                await self._control_db.put({KEY: msgspec.msgpack.encode(order)})
+            self._spread()
+            await self._save()
 
     def _obey(self, order: Order) -> None:
         self._order, peers = order, self._context.peers
-        self._context.excused.update(order.excused)
+        self._context.excuses.sites.update(order.excused)
+        self._context.excuses.were_asked |= bool(order.number or order.excused)
         self._clock.advance_cutoff(order.cutoff_s)
         if order.quick:
             self.quick.set()
@@ -110,9 +141,9 @@ class FinishOrder:
         peers, retries = self._context.peers, self._context.backoff(0.5)
         while True:
             await until(lambda: peers.is_up(peer), peers.changed)
-            sent = self._order
-            reply = await peers.try_ask(peer, Finish(sent), FinishReply, Purpose.UPKEEP)
+            sent = self._news()
+            reply = await peers.try_ask(peer, sent, FinishReply, Purpose.UPKEEP)
             if reply is None:
                 await retries.sleep()
-            elif sent is self._order:
+            elif sent == self._news():
                 return self._untold.remove(peer)

@@ -18,14 +18,14 @@ from skerry.planning.forecast import forecast
 @bundle_argument
 @click.option("--quick", is_flag=True, help="Also skip aligning, which costs accuracy.")
 @click.option("--anyway", is_flag=True, help="Finish although sites have yet to agree on their scales or on a buffer.")
-@click.option("--give-up", is_flag=True, help="After --quick: drop the passes that no trainer is left to write.")
+@click.option("--give-up", is_flag=True, help="After --quick: drop the passes that no trainer can write or score.")
 @json_option
 def command(bundle_path: Path, quick: bool, anyway: bool, give_up: bool, as_json: bool) -> None:
     """End training now, and merge. It takes the observer's bundle, and cannot be undone.
 
     A few sites are given a signed order, which they pass on to the rest. With --quick, or as the run's first order
     while the fleet aligns, it ends aligning too, and the fleet judges the passes that it has made so far.
-    While the passes wait for absent sites, an order without --quick only lets them go on.
+    While the passes wait for absent or slow sites, an order without --quick does not end them.
     """
     bundle = Bundle.open(bundle_path)
     ordered = uvloop.run(order_finish(bundle, quick=quick, anyway=anyway, gives_up=give_up))
@@ -42,11 +42,11 @@ def command(bundle_path: Path, quick: bool, anyway: bool, give_up: bool, as_json
         silent = list_names(ordered.awaited)
         click.echo(f"The merge needs a majority of every cell, so its time is unknown. No answer came from {silent}.")
     elif give_up:
-        click.echo("The fleet seals without the passes that are not yet written. `verify` fails if no other is judged.")
+        click.echo("The fleet seals without the passes that are not yet written or scored. `verify` fails if none is.")
     elif ordered.quick:
         click.echo(f"The fleet aligns no further, and seals what it has. That takes about {takes}.")
-        click.echo("Any passes that were made need one working trainer to write them. `skerry status` names any wait.")
-        click.echo("If no trainer can start again, --give-up ends the run without them.")
+        click.echo("Any passes that were made need trainers to write and score them. `skerry status` names any wait.")
+        click.echo("If those cannot start again, --give-up ends the run without them.")
     elif bundle.plan.align:
         average = format_duration(forecast(bundle.plan).commit_window_s)
         click.echo(f"The merge takes about {takes}. The average exists after {average}, and --quick stops there.")

@@ -134,7 +134,7 @@ class Site:
 
     async def _live(self) -> None:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
-        self.order.spread()
+        self._tasks.spawn(self.order.keep_spreading())
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())

@@ -227,13 +227,15 @@ class Order(Message, frozen=True):
     signature: bytes
     quick: bool = False  # and to close aligning at once
     gives_up: bool = False  # and to seal without the passes that no trainer has written
-    excused: tuple[Count, ...] = ()  # the sites for which the passes wait no more
+    excused: tuple[Count, ...] = ()  # the sites for which the passes do not wait, until they are back
+    number: Count = 0  # of the orders that were given while the passes waited
 
 
 class Finish(Message, frozen=True, tag=22):
     """Passes an order on. Without one, it only asks. Answered with `FinishReply`."""
 
     order: Order | None
+    returned: tuple[Count, ...] = ()  # of the sites that it excuses
 
 
 Readiness = Literal["untrained", "unjudged", "ready"]  # to contribute; the second has raw readings and no verdict yet
@@ -246,9 +248,11 @@ class FinishReply(Message, frozen=True):
     quick: bool = False  # it has such an order
     awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
     readiness: Readiness = "ready"
-    is_holding: bool = False  # its passes wait for absent sites
+    is_holding: bool = False  # its passes wait for absent sites, or go at the pace of its slow link
     has_order: bool = False
     absent: tuple[Count, ...] = ()  # those that it waits for, the members that are down, and those already excused
+    number: Count = 0  # of its order
+    lacks_cells: bool = False  # its passes wait for a majority of the cells
 
 
 class Survey(Message, frozen=True, tag=12):
@@ -283,7 +287,7 @@ class Assessment(Message, frozen=True):
     scorers: tuple[int, ...] = ()  # the sites that have scored it
     withheld: Withheld | None = None
     decliners: tuple[int, ...] = ()  # those that have tried, and have no score to give
-    trainerless: int = 0  # the weight of those that hold the correction, and have no trainer to score it
+    trainerless: int = 0  # the weight of those that run, but lack a trainer to score it or the room to hold it
     unread: tuple[int, ...] = ()  # those that could not read rows which judge, and go on trying
     stand_ins: tuple[int, ...] = ()  # those that had only training rows to score it on
     working: int = 0  # of the pending sites, those whose trainers are scoring

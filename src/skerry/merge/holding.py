@@ -21,6 +21,8 @@ from skerry.formats.tally import Floats
 from skerry.waiting import now
 
 HELD = "absent sites, before the passes go on"
+PACED = "a slow link, whose site has classes that the others lack"
+NO_MAJORITY = "a majority of the cells"
 REBOOT_S = 180.0  # enough for machines to come back
 MUCH_WEIGHT = 0.1
 REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells
@@ -96,13 +98,14 @@ class Holding:
 
     def begin(self, records: Collection[Record]) -> None:
         weights, classes = {each.site: each.weight for each in records}, {each.site: each.classes for each in records}
-        self.stakes, self._began_at = Stakes(self._schedule, weights, classes, self._context.excused), now()
+        self.stakes, self._began_at = Stakes(self._schedule, weights, classes, self._context.excuses.sites), now()
 
     def left_s(self) -> float:
-        """Until the seal must begin its own wait for the absent. An order that excuses nobody asks to end now."""
+        """Until the seal must begin its own wait for the absent. An order that met no wait asks to end now."""
         context, plan = self._context, self._context.plan
         elapsed_s = max(self._clock.elapsed_s(), plan.cutoff_s + now() - self._began_at)  # if the clock is far behind
-        is_hurried = self._clock.cutoff_s < plan.cutoff_s or (context.peers.standing.has_order and not context.excused)
+        is_hurried = context.peers.standing.has_order and not context.excuses.were_asked
+        is_hurried |= self._clock.cutoff_s < plan.cutoff_s
         return 0.0 if is_hurried else plan.duration_s - elapsed_s - 2 * context.grace_s
 
     def waiting(self, away: Iterable[int]) -> Waiting:

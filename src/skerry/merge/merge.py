@@ -57,7 +57,7 @@ class Merge:
         schedule = context.plan.align
         self.align = Align(context, schedule, store, chunks, learner, offload, member, clock) if schedule else None
         self._assessor = Assessor(context, clock, store, chunks, learner, self._hindrance)
-        self.sealing = Sealing(context, voter, store, self._assessor, order.quick.is_set, clock)
+        self.sealing = Sealing(context, voter, store, self._assessor, order, clock)
         self.average: Manifest | None = None  # once it is on disk
         self._disk_failure: str | None = None
         self._lacks_initial_from = math.inf

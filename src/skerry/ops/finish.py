@@ -25,7 +25,7 @@ from skerry.storage.files import write_atomically
 
 log = logging.getLogger(__name__)
 
-ENOUGH_SITES, WITNESSES = 3, 6
+ENOUGH_SITES = 3
 FIRST_BATCH = 4  # each later batch of sites is twice as large
 _CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
 _UNTRAINED = (
@@ -38,7 +38,8 @@ _UNJUDGED = (
 )
 _TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
-_GOES_ON = "The passes wait for absent sites, so this order lets them go on. To end aligning instead, add --quick."
+_GOES_ON = "The passes wait for absent or slow sites, so this order lets them go on. To end them instead, add --quick."
+_STALLED = "The passes wait for a majority of the cells, and go on once that is back. To end them then, add --quick."
 _ALIGNS_ON = "The fleet is aligning or sealing, as the earlier order asked. To cut that short, add --quick."
 
 
@@ -73,7 +74,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
             replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
             return {site: reply for site, reply in replies if reply}
 
-        ordered, order, is_untrained, excused = None, None, False, set[int]()
+        ordered, order, is_untrained, excused, number = None, None, False, set[int](), 0
         for batch in _batches(len(plan.sites)):
             if ordered is None:
                 replies = await ask(batch, None)
@@ -97,17 +98,19 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     raise BadInput(_TOO_SOON)
                 quick |= was_quick
                 if is_aligning and not quick:  # repeating an order never changes it
-                    cells = await ask(_of_each_cell(plan), None)
-                    is_holding = any(reply.is_holding for reply in cells.values())
-                    excused = {site for reply in (replies | cells).values() for site in reply.absent if is_holding}
-                    has_order = any(reply.has_order for reply in (replies | cells).values())
+                    fleet = replies | await ask(list(range(len(plan.sites))), None)  # a wait may be known to one only
+                    is_holding, is_stalled = any(reply.is_holding for reply in fleet.values()), _is_stalled(plan, fleet)
+                    excused = {site for reply in fleet.values() for site in reply.absent if is_holding}
+                    number = 1 + max(reply.number for reply in fleet.values()) if is_holding or is_stalled else 0
+                    has_order = any(reply.has_order for reply in fleet.values())
                     is_first = known_s == plan.cutoff_s and not has_order and plan.digest not in _noted(bundle)
-                    quick = is_first and not is_holding
-                    log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _ALIGNS_ON)
+                    quick = is_first and not number
+                    waits = _GOES_ON if is_holding else _STALLED if is_stalled else _ALIGNS_ON
+                    log.warning(_ENDS_ALIGNING if quick else waits)
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
                 sign = partial(sign_order, bundle.identity_dir, plan.digest, ordered.cutoff_s)
-                order = sign(quick=quick, gives_up=gives_up, excused=tuple(sorted(excused)))
+                order = sign(quick=quick, gives_up=gives_up, excused=tuple(sorted(excused)), number=number)
                 batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
             if len(ordered.told) >= ENOUGH_SITES:
@@ -149,9 +152,11 @@ def ordered_cutoff_s(bundle: Bundle) -> float:
     return _noted(bundle).get(bundle.settings.plan, bundle.plan.cutoff_s)
 
 
-def _of_each_cell(plan: Plan) -> list[int]:
-    """Only the cell that has the model need know that it waits."""
-    return [site for cell in plan.cells for site in random.sample(cell, min(majority(len(cell)), WITNESSES))]
+def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
+    """Sites take a while to name that wait, so their answers are counted too."""
+    able = {site for site, reply in replies.items() if not reply.awaited}
+    cells = sum(len(able.intersection(cell)) >= majority(len(cell)) for cell in plan.cells)
+    return cells < majority(len(plan.cells)) or any(reply.lacks_cells for reply in replies.values())
 
 
 def _batches(count: int) -> Iterator[list[int]]:

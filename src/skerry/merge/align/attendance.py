@@ -202,6 +202,8 @@ class Attendance:
         )
         is_adding = offer and self.wants_addends() and me not in end.slow.intersection(self.guests())
         payloads = offer.addends if offer and offer.addends and is_adding else [b""] * len(names)
+        if any(payloads) and end.lately and me in end.lately[-1] and not self._is_slow():
+            self._context.excuses.withdraw(me)
         own = self._own(names[0], is_ready=any(payloads))
         return [replace(own, name=name, payload=payload) for name, payload in zip(names, payloads, strict=True)]
 
@@ -283,8 +285,8 @@ class Attendance:
 
     def missed(self) -> frozenset[int]:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        end = self._log.end
-        missed = () if end.is_churning or end.awaited else self._log.missed(end) - end.excused - self._context.excused
+        end, excused = self._log.end, self._context.excuses.sites
+        missed = () if end.is_churning or end.awaited else self._log.missed(end) - end.excused - excused
         return frozenset(site for site in missed if self._part.awaited_until(site) > now())
 
     def _roll_call_s(self) -> float:
@@ -348,10 +350,15 @@ class Attendance:
         room_bytes = self._context.account.ledger.align_room
         return not self._part.has_average or room_bytes >= max(amount, self._schedule.pass_bytes)
 
+    def sets_pace(self) -> bool:
+        return self._has_slow_link() and self._is_worth_the_wait()
+
+    def _has_slow_link(self) -> bool:
+        return (self.fetched_slowly and not self._log.end.is_churning) or self._context.peers.is_own_link_slow()
+
     def _is_slow(self) -> bool:
-        end = self._log.end
-        is_slow = (self.fetched_slowly and not end.is_churning) or self._context.peers.is_own_link_slow()
-        return (self.is_fetching and not end.is_roll_call) or (is_slow and not self._is_worth_the_wait())
+        is_fetching = self.is_fetching and not self._log.end.is_roll_call
+        return is_fetching or (self._has_slow_link() and not self._is_worth_the_wait())
 
     def _is_worth_the_wait(self) -> bool:
         """Its classes would be unlearned, so the passes go at its pace for as long as they would be held for it."""

@@ -47,7 +47,7 @@ from skerry.merge.align.rounds import Rounds, Setting
 from skerry.merge.align.trainer_port import TrainerPort, Work
 from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
-from skerry.merge.holding import Holding, spare_s
+from skerry.merge.holding import PACED, Holding, spare_s
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.stage import Surroundings, Visits
@@ -188,6 +188,8 @@ class Align:
             waiting.append(Waiting(f"the hand-over for {what}", context.names(blockers)))
         if absent := end.awaited or (own.attendance.missed() if end.is_roll_call else ()):
             waiting.append(self._holding.waiting(absent))
+        if own.attendance.sets_pace():
+            waiting.append(Waiting(PACED, context.names([context.me])))
         if own.is_behind():
             fellows = context.names(site for site in context.members if site != context.me)
             waiting.append(Waiting(f"a member that has the passes of {what} that it missed", fellows))

@@ -25,7 +25,7 @@ from skerry.merge.align.attendance import Part
 from skerry.merge.align.batons import Batons
 from skerry.merge.align.rounds import Rounds
 from skerry.merge.align.trainer_port import TrainerPort
-from skerry.merge.holding import REBOOT_S
+from skerry.merge.holding import NO_MAJORITY, REBOOT_S
 from skerry.waiting import Backoff, now, until
 
 WITNESSES = 6  # members, spread over its regions, that must all fail before a cell counts as dark
@@ -98,7 +98,7 @@ class Watch:
     async def _sleep(self, duration_s: float) -> bool:
         """Returns whether an outage has ended, or a warning or an order has come, which cuts a long sleep short."""
         peers, part = self._context.peers, self._part
-        warned, excused = self._batons.warned, self._context.excused
+        warned, excused = self._batons.warned, self._context.excuses.sites
         before = (peers.recovered_at, warned.times_fired), (part.is_closing, peers.standing.has_order, len(excused))
         least_s = LEAST_PATIENCES * self._context.patience_s
         deadline = now() + (min(duration_s, 2 * least_s) if part.is_closing and not self.waiting else duration_s)
@@ -140,7 +140,7 @@ class Watch:
         dark = tuple(cell for cell in others if not sights[cell])
         silent = self._unable(*dark)
         if self._cells - len(dark) < majority(self._cells):
-            self.waiting = Waiting("a majority of the cells", silent)
+            self.waiting = Waiting(NO_MAJORITY, silent)
             silent_cells = sum(self._batons.left.isdisjoint(context.topology.cells[cell]) for cell in dark)
             is_hopeless = self._cells - silent_cells >= majority(self._cells)
             return Finding(dark, baton.handover, is_hopeless) if is_hopeless else None

@@ -113,13 +113,13 @@ class Assessor:
         is_through, has_answered = self._is_through(candidate), candidate in self._scores
         if (sums := self._scores.get(candidate)) and self.bars.is_own_site_among(request.barred):
             sums = sums.only_lines()
-        has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
+        has_no_room = self._disk_failure() and not self.holds(candidate)
         return replace(
             testimony(self._context.me, sums) if has_answered else Assessment(),
             ready=int(self.holds(candidate)),
             pending=int(not (is_through or has_no_room)),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
-            trainerless=(self.weight or 0) * (is_through and not has_answered),
+            trainerless=(self.weight or 0) * bool((is_through and not has_answered) or has_no_room),
             working=int(not is_through and self._trainer.locked() and self._learner.is_trainer_working),
             traces=None if self._traces == Traces() else self._traces,
         )

@@ -177,7 +177,8 @@ class Relayer:
             return member not in known or bool(known[member].pending) or not known[member].ready
 
         def present() -> list[Assessment]:
-            return [known[member] for member in known if peers.is_up(member) or not is_awaited(member)]
+            kept = (member for member in known if peers.is_up(member) or not is_awaited(member))
+            return [known[each] if peers.is_up(each) else replace(known[each], trainerless=0) for each in kept]
 
         def is_done() -> bool:
             if topic is Survey and sum(each.ready for each in present()) >= self._quorum:

@@ -4,6 +4,7 @@ The survey keeps any one site's clock or budget from ending aligning: nothing fo
 Judging waits for trainers that are scoring, and for any site whose score could turn the verdict round, either way:
 until the run's deadline, and for a least time beyond. It counts that time only while a quorum answers, and from the
 last progress. Surveys hand the total on, so that proposers which keep failing still come to an end.
+An order to finish shortens the wait for sites that are down. It does not drop the passes for sites that still run.
 """
 
 import asyncio
@@ -48,11 +49,13 @@ class Proposer:
         records: Mapping[int, Record],
         is_hurried: Callable[[int], bool],
         time_left_s: Callable[[], float],
+        awaits_mending: Callable[[], bool],
     ) -> None:
         """`is_hurried` is told how many sites' scores are on their way."""
         self._context, self._voter, self._is_hurried = context, voter, is_hurried
         self._total_weight, self._records = total_weight(records.values()), records
         self._time_left_s = time_left_s  # until the run's deadline
+        self._awaits_mending = awaits_mending  # an order has ended that wait, and has not given the passes up
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
@@ -161,7 +164,7 @@ class Proposer:
         context, first_at, last_at = self._context, now(), math.inf
         hold_s, stalled_s, patient_s, most_chunks, most_weight, shift = context.patience_s / 2, 0.0, 0.0, 0, 0, 0
         fullest: dict[int, Assessment] = {}
-        self._judged += 1
+        self._judged, mended_by = self._judged + 1, -math.inf
         while True:
             began = now()
             heard = tuple(summed_sites(fullest.get(cell, Assessment())) for cell in range(len(context.topology.cells)))
@@ -170,13 +173,16 @@ class Proposer:
             state, verdict = found.assessment, found.verdict
             has_moved = state.chunks > most_chunks or found.weight > most_weight
             most_chunks, most_weight = max(most_chunks, state.chunks), max(most_weight, found.weight)
-            is_hurried = self._is_hurried(state.pending)
+            mended_by = now() + LEAST_TRAINERS_S if state.trainerless else mended_by  # mending may take a restart
+            is_ailing = self._awaits_mending() and (now() < mended_by or bool(is_held and state.pending))
+            is_ailing &= bool(candidate and (not is_held or (verdict.is_open and found.missing and not verdict.ships)))
+            is_hurried = self._is_hurried(state.pending) and not is_ailing
             may_turn = bool(candidate and (not is_held or (verdict.is_open and found.missing)))
             early_s = self._time_left_s() if may_turn else 0.0
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
             has_all = found.weight + found.declined >= self._total_weight and not state.pending
-            is_mending = bool(state.pending or state.unread)
+            is_mending = bool(state.pending or state.unread or is_ailing)
             is_needed = bool(candidate and verdict.is_open and (is_mending or not (has_all or verdict.ships)))
             is_needed &= self._is_most(self._total_weight - found.declined)
             if is_held and not (is_needed or early_s > 0) and not (candidate and state.working):
@@ -187,7 +193,7 @@ class Proposer:
                 shift = (shift + 1) % RELAYS_TRIED  # a relay's own links may be why scores are missing
                 self._idle_s += max(hold_s, now() - began)
             may_come = is_mending or not self._is_most(found.weight + found.declined)
-            may_come = may_come if is_held else bool(self._schedule.visits)  # those leave no earlier model to turn to
+            may_come = may_come if is_held else bool(self._schedule.visits or is_ailing)  # visits leave no other model
             limit_s = self._limit_s(is_patient=(is_patient := may_come and not is_hurried))
             patient_s = stalled_s if is_patient else patient_s
             limit_s += 0 if is_patient or is_hurried else patient_s  # a slow site that goes offline gets its grace too

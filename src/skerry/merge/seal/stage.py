@@ -15,6 +15,7 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.cell.finish_order import FinishOrder
 from skerry.cell.voter import Voter
 from skerry.formats import messages as m
 from skerry.formats.align import Outcome
@@ -50,10 +51,10 @@ class Sealing:
         voter: Voter,
         store: PieceStore,
         assessor: Assessor,
-        is_ordered: Callable[[], bool],
+        order: FinishOrder,
         clock: RunClock,
     ) -> None:
-        self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
+        self._context, self._voter, self._store, self._order = context, voter, store, order
         self._assessor, self._relayer, self._clock = assessor, Relayer(context), clock
         self.bars = assessor.bars
         self._proposer: Proposer | None = None
@@ -180,8 +181,9 @@ class Sealing:
             context,
             self._voter,
             self._records,
-            partial(self._is_hurried, self._is_ordered(), self.began_at),
+            partial(self._is_hurried, self._order.quick.is_set(), self.began_at),
             self._time_left_s,
+            lambda: context.peers.standing.has_order and not self._order.gives_up.is_set(),
         )
         context.tasks.spawn(self._probe_at_last())
         order = proposers(context.plan)
@@ -211,7 +213,7 @@ class Sealing:
     def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
         """An order that came before the seal was to close aligning, and not to drop scores that are coming."""
         waited_s = now() - max(began_at, self._context.peers.recovered_at)
-        return self._is_ordered() and (not (was_ordered and pending) or waited_s > LEAST_TRAINERS_S)
+        return self._order.quick.is_set() and (not (was_ordered and pending) or waited_s > LEAST_TRAINERS_S)
 
     async def _until_turn(self, began_at: float, gaps: float) -> None:
         context, voter = self._context, self._voter

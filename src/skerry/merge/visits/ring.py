@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Baton, Course, Offer, Probe, Seen
+from skerry.merge.holding import NO_MAJORITY
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
@@ -89,7 +90,7 @@ class Ring:
         context, waits = self._context, self._context.backoff(1)
         try:
             while not await self._reaches_majority():
-                self.waiting = Waiting("a majority of the cells", context.names_down(range(len(context.plan.sites))))
+                self.waiting = Waiting(NO_MAJORITY, context.names_down(range(len(context.plan.sites))))
                 await self._sleep(waits)
         finally:
             self.waiting = None
@@ -154,7 +155,7 @@ class Ring:
             context.emit("visit_skipped", number=number, cell=cell)
             course = absences.dark(rules.darkened(course, cell, now() - began), self._cells[cell])
         sites = (site for cell in sorted(dark) for site in self._cells[cell])
-        self.waiting = Waiting("a majority of the cells", context.names_down(sites))
+        self.waiting = Waiting(NO_MAJORITY, context.names_down(sites))
         return False
 
     async def _offer(self, baton: Baton, after: Baton) -> bool:

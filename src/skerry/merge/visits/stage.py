@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.formats.align import AlignStatus, Candidate
+from skerry.formats.align import AlignStatus, Candidate, marked
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import (
     Copy,
@@ -283,6 +283,8 @@ class Visits:
             return
         self.ring.hear(baton)
         self._calls.begin(baton.course)
+        if context.me not in marked(baton.course.missed):
+            context.excuses.withdraw(context.me)
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)

@@ -20,12 +20,13 @@ def sign_order(
     quick: bool = False,
     gives_up: bool = False,
     excused: tuple[int, ...] = (),
+    number: int = 0,
 ) -> Order:
     pem = (identity_dir / KEY_FILE).read_bytes()
     key = load_pem_private_key(pem, None)
     assert isinstance(key, Ed25519PrivateKey)
     certificate = x509.load_pem_x509_certificate(pem).public_bytes(Encoding.DER)
-    order = Order(cutoff_s, certificate, b"", quick, gives_up, excused)
+    order = Order(cutoff_s, certificate, b"", quick, gives_up, excused, number)
     return msgspec.structs.replace(order, signature=key.sign(_signed_text(plan_digest, order)))
 
 
@@ -50,4 +51,5 @@ def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generat
 
 def _signed_text(plan_digest: str, order: Order) -> bytes:
     command = "skerry finish" + " --quick" * order.quick + " --give-up" * order.gives_up
+    command += f" #{order.number}" * bool(order.number)
     return msgspec.msgpack.encode((command, plan_digest, float(order.cutoff_s), *order.excused))
