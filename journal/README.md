@@ -643,7 +643,10 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [One `finish` ended every later wait for absent sites](bug-finish-ended-every-wait.md)
 - [A brief fault in the commit left a site out of seven passes in eight](bug-slow-for-good.md)
 - [`doctor` failed a peer that had moved](bug-doctor-and-a-moved-peer.md)
-- [A quick finish during a fault ships the average](bug-quick-finish-in-a-fault.md)
+- [A quick finish during a fault shipped the average](bug-quick-finish-in-a-fault.md)
+- [A site that `finish` excused was never awaited again](bug-excused-for-good.md)
+- [A first `finish` ended passes that were only waiting](bug-first-finish-ends-waiting-passes.md)
+- [Many like sensors, or a large unit, hid how an absent site differs](bug-means-miss-a-lone-sensor.md)
 - [Eased tests of rows, and leads that led to no fix](rows-checked-again.md)
 - [The audit of the passes and the seal](audit-of-the-seal.md)
 - [Aligning spoiled a model whose `eval()` merges its adapters](bug-eval-merges-adapters.md)

@@ -1,10 +1,18 @@
-# A quick finish during a fault ships the average
+# A quick finish during a fault shipped the average
 
-**Found by** a sweep of the simulator: `--healing` seeds 32000425, 32001604 and 33001628, and with `--whole` 32001741 and 33001706. **Open.**
+**Found by** a sweep of the simulator: `--healing` seeds 32000425, 32001604, 33001628, 31002826 and 32002811, and with `--whole` 32001741 and 33001706.
 
-**How it shows.** Three ship none of their passes, and two an earlier model. In each, `finish --quick` comes near a fault of 400 or 1,200 s: trainers hang or fail, or disks are full.
+**How it showed.** Five shipped none of their passes, and two an earlier model. In each, `finish --quick` came near a fault of 400 or 1,200 s: trainers hung or failed, or disks were full.
 
-**Cause.** After that order, the seal takes such sites as down, and waits only two grace periods for them. That is documented, and `test_bytes_that_no_trainer_scores_do_not_ship[True]` demands it.
-The check against the twin demands the opposite. No fix was tried. The one to try is to wait for running sites until `--give-up`, as the writing of the result already does, which changes that promise.
+**Cause.** After that order, the seal took such sites as down, and waited only two grace periods for them. That was documented, and two tests demanded it, while the check against the twin demanded the opposite.
 
-**Test,** expected to fail: `test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes`.
+**Fix.** After any order, sites that answer but cannot score get the seal's long wait, if the candidate would not ship without them. `--give-up` ends it, as it ends the wait for a trainer to write the result.
+Mending often takes a restart, so the wait lasts ten minutes beyond the last answer of such a site. All seven seeds pass.
+
+**Tests.** `test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes`, and `test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart`.
+The two tests of the old promise keep their limits, and now give up first.
+
+**Cost.** With trainers that never return, `--quick` alone ends as much later as aligning was planned to take. One broken trainer also holds the seal if it is a dead site that it lacks.
+
+**What remains.** Sites that are down get only the short wait, as `--quick` promises. `--small --finish` seed 31003285 loses its six passes so, to a power cut in the seal.
+Waiting for those too would leave an operator whose sites are dead with no quick order but one that drops unwritten passes.

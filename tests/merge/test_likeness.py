@@ -28,9 +28,9 @@ def rows_of(site, own_share=0.0, offset=0.0):
     return centres + offset * normal(2000 + site, 16) + normal(3000 + site, ROWS, 16), labels
 
 
-def means_of(rows):
+def means_of(rows, spreads=(1,)):
     (means := ClassMeans(48, 16)).see(rows)
-    return means.encoded(lambda _: STANDARD, ROWS)
+    return means.encoded({-2: STANDARD, -1: STANDARD * spreads}.get, ROWS)
 
 
 @cache
@@ -104,8 +104,27 @@ def with_r2(r2):
     ids=str,
 )
 def test_a_regression_ships_a_moderate_gain_only_past_a_site_whose_rows_the_judges_have(odd, ships):
-    rows = [*(power_of(site, wind=(site - 2) / 4) for site in range(5)), power_of(5, **odd)]
-    sites = [Standing(ROWS, at < 5, at < 5, QUANTITIES, class_means=means_of(each)) for at, each in enumerate(rows)]
+    check_regression([*(power_of(site, wind=(site - 2) / 4) for site in range(5)), power_of(5, **odd)], ships)
+
+
+def turbine_of(site, targets, vane=1, warmer=0):
+    """All sensors but the vane follow the wind. The first target's unit is far larger than the second's."""
+    wind, other = normal(site, 2, ROWS, 1)
+    features = torch.cat([wind + 0.2 * normal(100 + site, ROWS, 23), other], 1)
+    return features, torch.cat([500 * wind, 0.8 * wind + 0.6 * vane * other + warmer], 1)[:, -targets:]
+
+
+@pytest.mark.parametrize(
+    ("targets", "odd"), [(1, {}), (2, {}), (1, {"vane": -1}), (2, {"vane": -1}), (2, {"warmer": 1})], ids=str
+)
+def test_neither_many_like_sensors_nor_a_large_unit_hide_how_a_site_differs(targets, odd):
+    rows = [*(turbine_of(site, targets) for site in range(5)), turbine_of(5, targets, **odd)]
+    check_regression(rows, not odd, (500, 1)[-targets:])
+
+
+def check_regression(rows, ships, spreads=(1,)):
+    means = [means_of(each, spreads) for each in rows]
+    sites = [Standing(ROWS, at < 5, at < 5, QUANTITIES, class_means=each) for at, each in enumerate(means)]
     sums = Withheld(5 * ROWS, 5, 4000, 0, 5 * ROWS, 5 * ROWS, with_r2(0.93), with_r2(0.86), lead=Paired(10, 1.0))
     assert verdict(sums, None, sites)[:2] == (ships, None if ships else UNCOVERED)
 
@@ -124,7 +143,20 @@ def test_a_fault_that_shows_in_another_small_difference_between_sensors_is_not_t
     assert verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships == ships
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few rows do not show which directions are narrow")
-def test_nor_is_it_among_very_many_sensors():
-    sites = [standing(bearings_of(site, int(site == 3), sensors=600), site < 3) for site in range(4)]
+@pytest.mark.parametrize(("sensor", "ships"), [(0, True), (1, False)])
+def test_nor_is_it_among_very_many_sensors(sensor, ships):
+    sites = [standing(bearings_of(site, sensor * (site == 3), sensors=600), site < 3) for site in range(4)]
+    assert verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships == ships
+
+
+def quadrants_of(site, sign):
+    features = normal(site, ROWS, 16)
+    labels = (sign * features[:, 0] * features[:, 1] > 0).long()
+    features[:, 2:] += labels[:, None]
+    return features, labels
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the features hardly see products of two sensors")
+def test_nor_is_a_site_whose_classes_differ_only_in_their_shape():
+    sites = [standing(quadrants_of(site, -1 if site == 3 else 1), site < 3) for site in range(4)]
     assert not verdict(recalls([2000] * 2, 0.87, 0.97, 3), None, sites).ships

@@ -78,3 +78,19 @@ def test_a_slow_site_that_sets_the_pace_says_so_and_can_be_excused():
         make_passes(fleet, fleet.annals.most_passes + 16)
         assert PACED not in waits(fleet) and fleet.annals.passes_of(4) < fleet.annals.most_passes - 8
         heal()
+
+
+@KINDS
+@pytest.mark.usefixtures("own_classes")
+def test_a_quick_order_ends_a_wait_that_began_after_an_excuse(whole, cells):
+    with fleet_of(whole, cells, size=5, spare_models=1) as (fleet, trouble):
+        witness, dead = fleet.plan.cells[0][:2]
+        make_passes(fleet, 2)
+        give_order(fleet, witness, fleet.cutoff_s, number=1)
+        restart = trouble.crash(dead, power_loss=True)
+        hold(fleet)
+        fleet.run_for(300)
+        assert HELD in waits(fleet)
+        give_order(fleet, witness, fleet.cutoff_s, quick=True)
+        assert fleet.run_until(lambda: fleet.events("sealing"), 200)
+        restart()

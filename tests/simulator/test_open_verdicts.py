@@ -162,3 +162,16 @@ def test_verify_fails_an_average_without_a_rival_and_not_one_that_won(passes, ch
 def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes():
     outcome, _ = run_seed(33001706, whole=True)
     assert not outcome.broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after --quick, sites that are down get a short wait")
+def test_a_quick_finish_keeps_its_passes_through_a_power_cut_at_the_only_cell_that_has_them():
+    with sealing(makers=lambda _: (1,)) as (fleet, trouble):
+        fleet.run_until(lambda: fleet.events("sealing"), 24 * HOUR_S)
+        restarts = [trouble.crash(site, power_loss=True) for site in fleet.plan.cells[1]]
+        give_order(fleet, fleet.plan.cells[0][0], fleet.cutoff_s, quick=True)
+        fleet.run_for(400)
+        for restart in restarts:
+            restart()
+        contributors(fleet)
+    assert fleet.finals[0].manifest.corrections

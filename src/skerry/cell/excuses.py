@@ -6,7 +6,7 @@ from skerry.waiting import Signal
 class Excuses:
     def __init__(self) -> None:
         self.sites: set[int] = set()
-        self.were_asked = False  # an order has come while the passes waited, so it was about that wait
+        self.were_asked = False  # the order came while the passes waited, and is about that wait only
         self.withdrawn = Signal()
 
     def withdraw(self, site: int) -> None:

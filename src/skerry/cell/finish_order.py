@@ -127,9 +127,11 @@ class FinishOrder:
             await self._save()
 
     def _obey(self, order: Order) -> None:
-        self._order, peers = order, self._context.peers
-        self._context.excuses.sites.update(order.excused)
-        self._context.excuses.were_asked |= bool(order.number or order.excused)
+        self._order, peers, excuses = order, self._context.peers, self._context.excuses
+        excuses.were_asked = bool(order.number or order.excused)
+        if excuses.were_asked:
+            excuses.sites.clear()
+            excuses.sites.update(order.excused)
         self._clock.advance_cutoff(order.cutoff_s)
         if order.quick:
             self.quick.set()

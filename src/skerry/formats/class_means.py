@@ -24,7 +24,7 @@ class Mean(NamedTuple):
 
 class Half(NamedTuple):
     mean: Mean
-    target: float  # the mean of its rows' targets. Several targets of a row are added up
+    target: float  # the mean of its rows' targets. Several targets of a row are standardised, and added up
 
 
 def affordable_classes(budget_bytes: int, cells: Sequence[Sequence[int]]) -> int:

@@ -23,6 +23,7 @@ FURTHEST = 16.0  # in the fleet's spreads, so that no spike decides a mean
 EXTREME_SHARE = 0.02  # of a half's targets at either end, likewise
 NARROWEST = 0.5  # of the usual column's spread, to which narrower directions are stretched
 CONSTANT = 1e-3  # likewise, under which a direction holds only rounding
+WIDEST, LEADING = 2.0, 16  # columns that move together count as no more than this, in so many directions
 
 Rows = NDArray[np.float32]
 Scales = Callable[[int], Floats | None]  # of the tensor at a place in the batches, if all sites have the same
@@ -35,6 +36,7 @@ class ClassMeans:
         self._chunks: list[Rows] = []  # the label is the last column
         self._held = self._seen = 0
         self._encoded, self._encoded_of = b"", 0  # and of how many rows that were seen, perhaps in an earlier life
+        self._targets = 0  # the last columns of the inputs, if a row has several targets
         self._is_suited = most_classes > 1
         self._may_be_classes = self._may_be_quantities = True  # whole numbers in floats are both, and the seal chooses
 
@@ -43,6 +45,9 @@ class ClassMeans:
             return
         tensors, count = tensors_by_place(batch), labels.size(0)
         inputs = {place: each for place, each in tensors.items() if each is not labels}
+        if labels.numel() > count:  # their sum would hide a change in one
+            inputs |= {place: each for place, each in tensors.items() if each is labels}
+            self._targets = labels.numel() // count
         parts = [(place, each.numel() // count, not each.is_floating_point()) for place, each in inputs.items()]
         self._parts, columns = self._parts or parts, sum(size for _, size, _ in parts)
         are_plain = all(_is_plain(each, count) for each in tensors.values())
@@ -65,7 +70,9 @@ class ClassMeans:
         if self._is_suited and self._held and self._seen >= self._encoded_of:
             inputs = self._inputs(rows := self._sample(), scales)
             real = min(1, site_rows / len(rows))  # a loop may noise its rows
-            self._encoded = b"" if inputs is None else self._summed_up(inputs, rows[:, -1], real)
+            has_several = inputs is not None and self._targets
+            targets = inputs[:, -self._targets :].sum(1, np.float32) if has_several else rows[:, -1]
+            self._encoded = b"" if inputs is None else self._summed_up(inputs, targets, real)
             self._encoded_of = self._seen
         return self._encoded
 
@@ -84,9 +91,8 @@ class ClassMeans:
         labels, held = np.unique(targets, return_counts=True)
         is_low, halves = targets <= labels[np.abs(held.cumsum() - len(targets) / 2).argmin()], b""
         are_classes = self._may_be_classes and not (self._may_be_quantities and len(labels) > MOST_CLASSES)
-        features = _features(
-            _stretched(inputs, labels.searchsorted(targets) if are_classes else is_low.astype(np.intp))
-        )
+        groups = labels.searchsorted(targets) if are_classes else is_low.astype(np.intp)
+        features = _features(_shrunk(_stretched(inputs, groups), groups))
         is_hidden = real * min(is_low.sum(), (~is_low).sum()) >= self._least_rows
         if self._may_be_quantities and len(labels) > 2 and is_hidden:
             halves = encode_halves(*(Half(mean_of(each), _usual(targets[each])) for each in (is_low, ~is_low)))
@@ -139,21 +145,47 @@ def _room(rows: Rows) -> int:
     return min(MOST_ROWS, MOST_VALUES // int(rows.shape[1]))
 
 
+def _shrunk(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
+    """Many sensors that follow one state would outweigh a lone one. It goes by correlations, which hide no unit."""
+    within = _within(inputs, groups)
+    variances, directions = _widest(within / within.std(0).clip(CONSTANT))
+    by_chance = (1 + np.sqrt(inputs.shape[1] / len(inputs))) ** 2
+    less = np.sqrt(1 / (variances / max(WIDEST, by_chance, variances.min())).clip(1)) - 1
+    return np.asarray(inputs + inputs @ directions * less @ directions.T)
+
+
 def _stretched(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
     """A model can go by a small difference between sensors that move together, so that must move the means too.
 
-    Few rows make some directions narrow by chance, and those stay as they are.
+    Few rows make some directions narrow by chance. They show only the wide ones, so the rest is stretched as a whole.
     """
-    counts, columns = np.bincount(groups), inputs.shape[1]
-    if (free := len(inputs) - np.count_nonzero(counts)) < 2 * columns:
-        return inputs
-    sums = np.stack([np.bincount(groups, column) for column in inputs.T], 1)
-    within = inputs - sums[groups] / counts[groups, None]
+    within, columns = _within(inputs, groups), inputs.shape[1]
+    usual, free = min(1, np.sqrt(np.mean(within**2))), max(1, len(inputs) - len(np.unique(groups)))
+    if free < 2 * columns:
+        variances, directions = _widest(within)
+        wide = directions[:, np.sqrt(variances.clip(0)) / (1 + np.sqrt(columns / free)) > usual]
+        spread = np.sqrt(np.mean((within - within @ wide @ wide.T) ** 2))
+        more = NARROWEST * usual / spread - 1 if CONSTANT * usual < spread < NARROWEST * usual else 0
+        return np.asarray(inputs + more * (inputs - inputs @ wide @ wide.T))
     variances, directions = np.linalg.eigh(within.T @ within / free)
-    usual, spreads = min(1, np.sqrt(np.mean(within**2))), np.sqrt(variances.clip(0)) / (1 - np.sqrt(columns / free))
+    spreads = np.sqrt(variances.clip(0)) / (1 - np.sqrt(columns / free))
     are_narrow = (spreads > CONSTANT * usual) & (spreads < NARROWEST * usual)
     narrow, more = directions[:, are_narrow], NARROWEST * usual / spreads[are_narrow] - 1
     return np.asarray(inputs + inputs @ narrow * more @ narrow.T)
+
+
+def _within(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
+    sums = np.stack([np.bincount(groups, column) for column in inputs.T], 1)
+    return np.asarray(inputs - sums[groups] / np.bincount(groups)[groups, None])
+
+
+def _widest(rows: Floats) -> tuple[Floats, Floats]:
+    """The variances of the leading directions, and those, by subspace iteration."""
+    basis = _layers(rows.shape[1])[0][:, :LEADING]
+    for _ in range(6):
+        basis = np.linalg.qr(rows.T @ (rows @ basis))[0]
+    variances, turn = np.linalg.eigh((rows @ basis).T @ (rows @ basis) / len(rows))
+    return variances, basis @ turn
 
 
 def _features(inputs: Floats) -> Floats:
