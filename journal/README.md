@@ -645,6 +645,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [`doctor` failed a peer that had moved](bug-doctor-and-a-moved-peer.md)
 - [A quick finish during a fault shipped the average](bug-quick-finish-in-a-fault.md)
 - [A site that `finish` excused was never awaited again](bug-excused-for-good.md)
+- [`finish` for a site that was cut off excused all the others](bug-finish-excuses-sound-sites.md)
 - [A first `finish` ended passes that were only waiting](bug-first-finish-ends-waiting-passes.md)
 - [Many like sensors, or a large unit, hid how an absent site differs](bug-means-miss-a-lone-sensor.md)
 - [Eased tests of rows, and leads that led to no fix](rows-checked-again.md)

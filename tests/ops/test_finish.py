@@ -84,3 +84,19 @@ def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypa
     assert {(order.quick, order.number, order.excused) for order in orders} == {
         (False, 2, (0,) * (sign == "one holds"))
     }
+
+
+def test_a_site_that_only_the_observer_reaches_gets_no_sound_site_excused(project, monkeypatch):
+    project.provision()
+    cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
+
+    async def ask(site, request, kind):
+        if site == 3:
+            raise Unreachable("no answer")
+        orders.extend(filter(None, [request.order]))
+        seen = {"is_holding": True, "absent": (0,), "down": (0, 3)} if site else {"down": (1, 2, 3)}
+        return FinishReply(cutoff_s, cutoff_s + 1, True, **seen)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    skerry_json("finish", project.observer)
+    assert {order.excused for order in orders} == {(0, 3)}

@@ -77,9 +77,10 @@ class FinishOrder:
         down = [member for member in self._context.members if not self._context.peers.is_up(member)]
         awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
         stage = clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited, self.readiness()
-        absent = tuple(sorted({*held_for, *down, *self._context.excuses.sites}))
+        missed = () if awaited else held_for  # a site that is cut off misses all others
+        absent = tuple(sorted({*missed, *self._context.excuses.sites}))
         number = self._order.number if self._order else 0
-        return FinishReply(*stage, bool(held_for), standing.has_order, absent, number, lacks_cells)
+        return FinishReply(*stage, bool(held_for), standing.has_order, absent, number, lacks_cells, tuple(down))
 
     async def _readmit(self, peer: int, request: Finish) -> None:
         excuses = self._context.excuses

@@ -250,9 +250,10 @@ class FinishReply(Message, frozen=True):
     readiness: Readiness = "ready"
     is_holding: bool = False  # its passes wait for absent sites, or go at the pace of its slow link
     has_order: bool = False
-    absent: tuple[Count, ...] = ()  # those that it waits for, the members that are down, and those already excused
+    absent: tuple[Count, ...] = ()  # those that it waits for, and those already excused
     number: Count = 0  # of its order
     lacks_cells: bool = False  # its passes wait for a majority of the cells
+    down: tuple[Count, ...] = ()  # the members that it cannot reach
 
 
 class Survey(Message, frozen=True, tag=12):

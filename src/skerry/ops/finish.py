@@ -100,7 +100,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 if is_aligning and not quick:  # repeating an order never changes it
                     fleet = replies | await ask(list(range(len(plan.sites))), None)  # a wait may be known to one only
                     is_holding, is_stalled = any(reply.is_holding for reply in fleet.values()), _is_stalled(plan, fleet)
-                    excused = {site for reply in fleet.values() for site in reply.absent if is_holding}
+                    excused = _absent(fleet) if is_holding else set()
                     number = 1 + max(reply.number for reply in fleet.values()) if is_holding or is_stalled else 0
                     has_order = any(reply.has_order for reply in fleet.values())
                     is_first = known_s == plan.cutoff_s and not has_order and plan.digest not in _noted(bundle)
@@ -150,6 +150,12 @@ def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
 def ordered_cutoff_s(bundle: Bundle) -> float:
     """The plan's cutoff, or the earlier one that was ordered with this bundle."""
     return _noted(bundle).get(bundle.settings.plan, bundle.plan.cutoff_s)
+
+
+def _absent(replies: dict[int, FinishReply]) -> set[int]:
+    """One that answers is not down, whoever cannot reach it."""
+    down = {site for reply in replies.values() for site in reply.down}
+    return down.difference(replies).union(*(reply.absent for reply in replies.values()))
 
 
 def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
