@@ -12,8 +12,9 @@ from unittest.mock import patch
 
 import numpy as np
 
-from skerry.learning.simulate import aligning, members, run
-from skerry.learning.simulate.sweep import grid, trial_of
+from experiments.seal.watching import watched_run
+from skerry.learning.simulate import aligning, members
+from skerry.learning.simulate.sweep import grid
 from skerry.merge.seal import hearing
 from skerry.merge.seal.verdict import _by_likeness, verdict
 from skerry.tasks.model import tensors_of
@@ -50,15 +51,8 @@ def compare(settings):
         found.update({name: round(scores(each)[headline] - before, 1) for name, each in models.items()})
         return result
 
-    with (
-        patch.object(aligning, "deaths_of", deaths),
-        patch.object(members, "deaths_of", deaths),
-        patch.object(members.Members, "apply", step),
-        patch.object(aligning._Run, "hear", listen),
-        patch.object(hearing, "verdict", decide),
-        patch.object(run, "align", align),
-    ):
-        run.run(trial_of(settings))
+    with patch.object(hearing, "verdict", decide):
+        watched_run(settings, deaths, step, listen, align)
     print(json.dumps(found), flush=True)
 
 

@@ -7,13 +7,13 @@ The last sites leave after a twentieth of the passes. See journal/bug-passes-wit
 
 import json
 import sys
-from unittest.mock import patch
 
 import torch
 
+from experiments.seal.watching import watched_run
 from skerry.data.batches import label_counts
-from skerry.learning.simulate import aligning, members, run
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate import aligning, members
+from skerry.learning.simulate.sweep import grid
 
 
 def compare(settings):
@@ -42,14 +42,7 @@ def compare(settings):
         found.update(passes=result[1].get("passes"))
         return result
 
-    with (
-        patch.object(aligning, "deaths_of", deaths),
-        patch.object(members, "deaths_of", deaths),
-        patch.object(members.Members, "apply", step),
-        patch.object(aligning._Run, "hear", listen),
-        patch.object(run, "align", align),
-    ):
-        run.run(trial_of(settings))
+    watched_run(settings, deaths, step, listen, align)
     print(json.dumps(found), flush=True)
 
 

@@ -75,7 +75,7 @@ def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypa
         if sign == "silence" and site:
             raise Unreachable("no answer")
         orders.extend(filter(None, [request.order]))
-        wait = {"lacks_cells": sign == "named" and not site, "awaited": (1, 2) * (sign == "no quorum")}
+        wait = {"is_stalled": sign == "named" and not site, "awaited": (1, 2) * (sign == "no quorum")}
         is_holding = sign == "one holds" and not site
         return FinishReply(cutoff_s, cutoff_s + 1, True, is_holding=is_holding, absent=(0,), number=site == 0, **wait)
 

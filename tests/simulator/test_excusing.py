@@ -2,11 +2,12 @@
 
 import pytest
 
+from simulator.healing import FAULTS
 from simulator.orders import give_order
 from simulator.plans import planned_passes
-from skerry.merge.holding import HELD, PACED, Stakes
+from skerry.merge.holding import HELD, PACED, STALLS, Stakes
 from tests.simulator.telling import status
-from tests.simulator.test_ending import KINDS, fleet_of, make_passes, waits
+from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 from tests.simulator.test_holding import hold, own_classes  # noqa: F401
 
 
@@ -94,3 +95,16 @@ def test_a_quick_order_ends_a_wait_that_began_after_an_excuse(whole, cells):
         give_order(fleet, witness, fleet.cutoff_s, quick=True)
         assert fleet.run_until(lambda: fleet.events("sealing"), 200)
         restart()
+
+
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize("fault", ["split", "trainers fail"])
+def test_sites_tell_finish_of_a_wait_that_no_excuse_can_end(whole, fault):
+    with fleet_of(whole, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        heal = FAULTS[fault](trouble, fleet.plan.cells[1] if fault == "split" else range(8))
+        fleet.run_for(400)
+        assert any(each.startswith(STALLS) for each in waits(fleet))
+        give_order(fleet, 0, fleet.cutoff_s, number=1)
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1

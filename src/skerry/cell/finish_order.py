@@ -66,7 +66,7 @@ class FinishOrder:
             self._untold.add(peer)
             self._context.tasks.spawn(self._keep_telling(peer))
 
-    async def answer(self, peer: int, request: Finish, *, held_for: Collection[int], lacks_cells: bool) -> FinishReply:
+    async def answer(self, peer: int, request: Finish, *, held_for: Collection[int], is_stalled: bool) -> FinishReply:
         if request.order:
             if not (self._is_genuine(request.order) or self._is_fleets(peer, request.order)):
                 raise Refusal("the order was not signed for this run with the observer's present key")
@@ -80,7 +80,7 @@ class FinishOrder:
         missed = () if awaited else held_for  # a site that is cut off misses all others
         absent = tuple(sorted({*missed, *self._context.excuses.sites}))
         number = self._order.number if self._order else 0
-        return FinishReply(*stage, bool(held_for), standing.has_order, absent, number, lacks_cells, tuple(down))
+        return FinishReply(*stage, bool(held_for), standing.has_order, absent, number, is_stalled, tuple(down))
 
     async def _readmit(self, peer: int, request: Finish) -> None:
         excuses = self._context.excuses

@@ -20,7 +20,7 @@ from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
 from skerry.formats.visit_messages import RollCall, Roster, VisitRequest
 from skerry.merge import chunks
 from skerry.merge.align import stage
-from skerry.merge.holding import HELD, NO_MAJORITY, PACED
+from skerry.merge.holding import HELD, PACED, STALLS
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
@@ -121,9 +121,9 @@ class Router:
             case m.Finish():
                 waits = self._merge.waiting()
                 names = {name for each in waits if each.what in (HELD, PACED) for name in each.sites}
-                lacks_cells = any(each.what == NO_MAJORITY for each in waits)
+                is_stalled = any(each.what.startswith(STALLS) for each in waits)
                 held_for = [index for index, site in enumerate(self._context.plan.sites) if site.name in names]
-                return await self._order.answer(peer, request, held_for=held_for, lacks_cells=lacks_cells)
+                return await self._order.answer(peer, request, held_for=held_for, is_stalled=is_stalled)
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():

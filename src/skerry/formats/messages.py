@@ -252,7 +252,7 @@ class FinishReply(Message, frozen=True):
     has_order: bool = False
     absent: tuple[Count, ...] = ()  # those that it waits for, and those already excused
     number: Count = 0  # of its order
-    lacks_cells: bool = False  # its passes wait for a majority of the cells
+    is_stalled: bool = False  # its passes wait for a majority of the cells, or for trainers
     down: tuple[Count, ...] = ()  # the members that it cannot reach
 
 

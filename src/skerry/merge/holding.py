@@ -22,7 +22,8 @@ from skerry.waiting import now
 
 HELD = "absent sites, before the passes go on"
 PACED = "a slow link, whose site has classes that the others lack"
-NO_MAJORITY = "a majority of the cells"
+NO_MAJORITY, TOO_FEW = "a majority of the cells", "more members to be there and ready"
+STALLS = NO_MAJORITY, TOO_FEW, "trainers that can go on"  # how the waits begin that no excuse can end
 REBOOT_S = 180.0  # enough for machines to come back
 MUCH_WEIGHT = 0.1
 REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells

@@ -39,7 +39,7 @@ _UNJUDGED = (
 _TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
 _GOES_ON = "The passes wait for absent or slow sites, so this order lets them go on. To end them instead, add --quick."
-_STALLED = "The passes wait for a majority of the cells, and go on once that is back. To end them then, add --quick."
+_STALLED = "The passes wait for more sites or trainers, and go on once those are back. To end them, add --quick."
 _ALIGNS_ON = "The fleet is aligning or sealing, as the earlier order asked. To cut that short, add --quick."
 
 
@@ -162,7 +162,7 @@ def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
     """Sites take a while to name that wait, so their answers are counted too."""
     able = {site for site, reply in replies.items() if not reply.awaited}
     cells = sum(len(able.intersection(cell)) >= majority(len(cell)) for cell in plan.cells)
-    return cells < majority(len(plan.cells)) or any(reply.lacks_cells for reply in replies.values())
+    return cells < majority(len(plan.cells)) or any(reply.is_stalled for reply in replies.values())
 
 
 def _batches(count: int) -> Iterator[list[int]]:

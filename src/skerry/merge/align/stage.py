@@ -47,7 +47,7 @@ from skerry.merge.align.rounds import Rounds, Setting
 from skerry.merge.align.trainer_port import TrainerPort, Work
 from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
-from skerry.merge.holding import PACED, Holding, spare_s
+from skerry.merge.holding import PACED, TOO_FEW, Holding, spare_s
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.stage import Surroundings, Visits
@@ -202,7 +202,7 @@ class Align:
             waiting.append(Waiting(what, context.names(sorted(own.log.lit))))
         elif end.waits > 1 and not absent:
             unready = context.names(sorted(own.log.lit - end.adders))
-            waiting.append(Waiting(f"more members to be there and ready, for {what}", unready))
+            waiting.append(Waiting(f"{TOO_FEW}, for {what}", unready))
         return waiting
 
     async def answer(self, peer: int, request: AlignRequest) -> object:
