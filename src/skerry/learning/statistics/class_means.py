@@ -70,9 +70,7 @@ class ClassMeans:
         if self._is_suited and self._held and self._seen >= self._encoded_of:
             inputs = self._inputs(rows := self._sample(), scales)
             real = min(1, site_rows / len(rows))  # a loop may noise its rows
-            has_several = inputs is not None and self._targets
-            targets = inputs[:, -self._targets :].sum(1, np.float32) if has_several else rows[:, -1]
-            self._encoded = b"" if inputs is None else self._summed_up(inputs, targets, real)
+            self._encoded = b"" if inputs is None else self._summed_up(inputs, rows[:, -1], real)
             self._encoded_of = self._seen
         return self._encoded
 
@@ -88,6 +86,8 @@ class ClassMeans:
         def mean_of(chosen: NDArray[np.bool_]) -> Mean:
             return Mean(features[chosen].mean(0), features[chosen].var(0, ddof=1).sum() / (real * chosen.sum()))
 
+        if self._targets:
+            targets = inputs[:, -self._targets :].sum(1, np.float32)
         labels, held = np.unique(targets, return_counts=True)
         is_low, halves = targets <= labels[np.abs(held.cumsum() - len(targets) / 2).argmin()], b""
         are_classes = self._may_be_classes and not (self._may_be_quantities and len(labels) > MOST_CLASSES)
