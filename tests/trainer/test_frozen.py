@@ -4,10 +4,15 @@ import pytest
 import torch
 
 import skerry
+from skerry.learning.align.batchnorm import NormSurvey
+from skerry.learning.resting import RestingInPasses
+from skerry.learning.whole.replica import Replica
 from skerry.merge.align.trainer_port import Read
-from skerry.tasks.model import state_of
+from skerry.tasks.conversion import convert
+from skerry.tasks.model import layout_of, state_of
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.frozen import Frozen
 from skerry.trainer.inbox import Inbox
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
@@ -59,3 +64,30 @@ def test_a_site_that_lost_its_disk_aligns_what_its_peers_have_thawed(site, monke
     site.cutoff_at = 0
     first, *others = trains_at(99, site, model := task.build_model(), at_first=False)
     assert first and not any(others)
+
+
+def with_batchnorm(is_frozen):
+    """As Lightning freezes it, in a model that was planned to train."""
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(4, 8), torch.nn.BatchNorm1d(8), torch.nn.Linear(8, 2))
+    convert(model, layout_of(model))
+    model[1].requires_grad_(not is_frozen).track_running_stats = not is_frozen
+    return model
+
+
+def test_the_passes_have_one_shape_at_sites_that_have_frozen_a_batchnorm_and_at_others():
+    def shapes(model):
+        initial = state_of(model)
+        resting = RestingInPasses(model, {name: each + 1 for name, each in initial.items()}, initial)
+        return NormSurvey(model, resting.statistics).size, Replica(model, 16, resting=resting).kinds
+
+    assert shapes(with_batchnorm(True)) == shapes(with_batchnorm(False))
+
+
+def test_a_restart_keeps_the_statistics_of_a_thawed_batchnorm_running():
+    saved = None
+    for _ in range(2):
+        (frozen := Frozen(model := with_batchnorm(True), layout_of(model))).enter_loop(saved)
+        assert model[1].track_running_stats == model[1].weight.requires_grad == bool(saved)
+        model[1].requires_grad_().track_running_stats = True
+        saved = frozen.state_dict()

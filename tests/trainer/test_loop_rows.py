@@ -67,3 +67,14 @@ def test_a_weighted_sampler_steers_by_its_own_mix_and_judges_by_each_row_that_it
     _, parts = split(DataLoader(range(4000), 8, sampler=WeightedRandomSampler(weights, draws)))
     assert parts.repeats < 1.15 and len(judging := rows_of(parts.judging())) > 70 and all(row % 10 for row in judging)
     assert (torch.cat([*parts]) % 10 == 1).float().mean() > 0.6
+
+
+@pytest.mark.parametrize("sampler", [SubsetRandomSampler, lambda indexes: indexes])
+def test_indexes_in_a_tensor_are_withheld_like_those_in_a_list(sampler):
+    def parts_of(indexes):
+        torch.manual_seed(0)
+        training, parts = split(DataLoader(torch.arange(2000), 32, sampler=sampler(indexes)))
+        return [*map(rows_of, (training, parts, parts.judging()))]
+
+    indexes = torch.randperm(2000, generator=torch.Generator().manual_seed(0))[:1800]
+    assert all(found := parts_of(indexes)) and found == parts_of(indexes.tolist())

@@ -112,6 +112,7 @@ class RestingInPasses:
         others = (at for number, at in enumerate(places) if not trained >> number & 1)
         resting = [at for at in others if np.array_equal(average[at.name][at.row], initial[at.name][at.row])]
         self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
+        self.trained = {at.weight for at in places} - {at.weight for at in resting if at.row is ...}
         self.statistics: set[str] = set()  # of the BatchNorm layers that training kept in eval mode
         for path, norm in model.named_modules() if len(resting) < len(places) else ():
             own = [Place(f"{path}.{name}".lstrip("."), each, ...) for name, each in norm.named_buffers(recurse=False)]

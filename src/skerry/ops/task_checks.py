@@ -18,7 +18,7 @@ from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
-from skerry.trainer.initial import planned_model, site_task
+from skerry.trainer.initial import has_begun, planned_model, site_task
 from skerry.trainer.left_out import LeftOut
 from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.scoring import site_info
@@ -82,7 +82,9 @@ def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> st
         if problem := code_problem(task, model, data, bundle.name):
             raise BadInput(problem)
         with task.blamed("a trial of training"):
-            is_better_unscaled(task, model, objective, sampled(data))
+            is_better_unscaled(task, model, objective, sample := sampled(data))
+            if plan.layout.inheritance.lacks_scales and bundle.find_parent() and not has_begun(bundle):
+                is_better_unscaled(task, planned_model(bundle, task).train(), objective, sample)
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     gradient = f"; {check_gradient(plan, model, data, objective)}" if plan.align else ""
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:

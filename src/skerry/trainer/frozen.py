@@ -6,6 +6,7 @@ import numpy as np
 from torch import nn
 
 from skerry.formats.layout import Layout
+from skerry.tasks.batchnorm import BatchNorm
 from skerry.tensors.state import State
 
 
@@ -13,6 +14,7 @@ class Frozen:
     def __init__(self, model: nn.Module, layout: Layout) -> None:
         planned = {spec.name for spec in layout.tensors if spec.trainable}
         self._weights = {name: weight for name, weight in model.named_parameters() if name in planned}
+        self._norms = {path: each for path, each in model.named_modules() if isinstance(each, BatchNorm)}
         self._at_first, self._throughout = set[str](), set[str]()
 
     def enter_loop(self, saved: Mapping[str, Sequence[str]] | None) -> None:
@@ -21,7 +23,9 @@ class Frozen:
         if saved:
             for name in self._weights.keys() - (self._at_first ^ {*saved["at_first"]}):
                 self._weights[name].requires_grad_(name not in saved["now"])
-        self._throughout = self._now().intersection(saved["throughout"]) if saved else self._now()
+            for path in self._norms.keys() - (self._at_first ^ {*saved["at_first"]}):
+                self._norms[path].track_running_stats = path not in saved["now"]
+        self._throughout = self._now().intersection(self._weights, saved["throughout"] if saved else self._weights)
 
     def end_update(self) -> None:
         self._throughout = {name for name in self._throughout if not self._weights[name].requires_grad}
@@ -37,4 +41,6 @@ class Frozen:
         return {"at_first": sorted(self._at_first), "now": sorted(self._now()), "throughout": sorted(self._throughout)}
 
     def _now(self) -> set[str]:
-        return {name for name, weight in self._weights.items() if not weight.requires_grad}
+        """Lightning also switches off the statistics of a BatchNorm that it freezes."""
+        untracked = {path for path, norm in self._norms.items() if not norm.track_running_stats}
+        return untracked | {name for name, weight in self._weights.items() if not weight.requires_grad}

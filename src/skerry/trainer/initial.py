@@ -6,6 +6,7 @@ from itertools import zip_longest
 
 from torch import nn
 
+from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
@@ -39,6 +40,11 @@ def site_task(bundle: Bundle) -> Task:
 def _fleet_mix(bundle: Bundle) -> FleetMix:
     average = patiently(lambda: read_manifest(bundle.average_path))
     return average.class_mix if average else FleetMix()
+
+
+def has_begun(bundle: Bundle) -> bool:
+    """Whether the site has trained in this run, or in the one that it salvages."""
+    return bool(bundle.salvaged_state_dir or Checkpoints.of(bundle).last_patiently(weights_only=True))
 
 
 def build_model(bundle: Bundle, task: Task) -> nn.Module:

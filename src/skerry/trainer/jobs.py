@@ -29,7 +29,7 @@ from skerry.tasks.loading import Task
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
-from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.initial import build_model, has_begun, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.personalising import personalise
 from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
@@ -85,7 +85,9 @@ def train(bundle: Bundle, device: str) -> None:
         for batch in sample:
             far.see(batch)
         is_in_doubt = plan.training.standardize and not far.are_many  # which the site will say once it has joined
-        unscaled = is_in_doubt and is_better_unscaled(task, model, objective, sample, trial_s(plan))
+        unscaled = is_in_doubt and is_better_unscaled(
+            task, model, objective, sample, trial_s(plan), has_begun=partial(has_begun, bundle)
+        )
         del sample
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None

@@ -9,7 +9,7 @@ import copy
 import itertools
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 from typing import Any
 
@@ -78,18 +78,26 @@ def is_better_unscaled(
     batches: Sequence[Any],
     most_s: float = LEAST_TRIAL_S,
     in_loop: nn.Module | None = None,
+    has_begun: Callable[[], bool] = lambda: False,
 ) -> bool:
     """`model` is converted, and is left as it is. Raises `BadInput` if it trains badly either way.
 
-    `in_loop` is its twin, which a user's loop has been running in its own way.
+    `in_loop` is its twin, which a user's loop has been running in its own way. A parent is not tried once the site
+    `has_begun`, as under a release with a milder trial: the plan is pinned by then, so a refusal would stall the run.
     A model that fails on standardised rows, such as one that reads a category from a column, has no measure to miss.
     """
     with on_host(model, in_loop):  # the trials make up values
-        return _is_better_unscaled(task, host_copy(model), objective, batches, most_s, in_loop)
+        return _is_better_unscaled(task, host_copy(model), objective, batches, most_s, in_loop, has_begun)
 
 
 def _is_better_unscaled(
-    task: Task, model: nn.Module, objective: Objective, batches: Sequence[Any], most_s: float, in_loop: nn.Module | None
+    task: Task,
+    model: nn.Module,
+    objective: Objective,
+    batches: Sequence[Any],
+    most_s: float,
+    in_loop: nn.Module | None,
+    has_begun: Callable[[], bool],
 ) -> bool:
     columns, trials, too_fine = dict[int, Columns](), None, list[str]()
     with tolerated(), random_state_kept(), torch.enable_grad():
@@ -109,7 +117,7 @@ def _is_better_unscaled(
             trials = _Trials(task, model, objective, raw, [_by_hand(batch, scales) for batch in raw], aims)
     if trials is None:
         return False
-    if not in_loop and (layout := converted_for(model)) and layout.inheritance.lacks_scales:
+    if not in_loop and (layout := converted_for(model)) and layout.inheritance.lacks_scales and not has_begun():
         is_ruined = False
         for trial in trials.is_jolted, partial(trials.trails_a_new_model, most_s):
             with tolerated(), random_state_kept(), torch.enable_grad():

@@ -30,7 +30,7 @@ class NormSurvey:
             f"{name}." if name else "": module
             for name, module in model.named_modules()
             if isinstance(module, nn.modules.batchnorm._BatchNorm)
-            and module.track_running_stats
+            and module.running_mean is not None  # a loop may have switched their tracking off, at some sites only
             and f"{name}.running_mean".lstrip(".") not in resting
         }
         self.statistics: dict[str, Tensor] = {

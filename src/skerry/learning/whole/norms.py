@@ -5,7 +5,7 @@ members say how far its statistics are from what they see. Variances travel as l
 negative. journal/whole-passes.md has the alternatives.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
@@ -20,7 +20,9 @@ MOST_CHANGE = 4.0  # of a mean in deviations, and of a deviation as a factor, th
 
 
 class Norms:
-    def __init__(self, model: nn.Module) -> None:
+    """All sites must find the same layers, though a loop may have frozen weights that the fleet has `trained`."""
+
+    def __init__(self, model: nn.Module, trained: Container[Tensor] = frozenset()) -> None:
         layout = layout_of(model)
         is_traced = layout.structure and not layout.untraced
         held = {
@@ -29,7 +31,7 @@ class Norms:
         layers = {
             f"{name}." if name else "": module
             for name, module in model.named_modules()
-            if isinstance(module, BatchNorm) and module.track_running_stats and _trains(module)
+            if isinstance(module, BatchNorm) and module.running_mean is not None and _trains(module, trained)
         }
         self._layers = {prefix: layer for prefix, layer in layers.items() if prefix + "running_var" not in held}
         self.quantizers = Quantizers(model)  # whose ranges move as means do
@@ -69,6 +71,6 @@ class Norms:
         self._seen.setdefault(prefix, []).append((len(values), torch.stack(errors)))
 
 
-def _trains(layer: nn.Module) -> bool:
+def _trains(layer: nn.Module, trained: Container[Tensor]) -> bool:
     """A frozen layer keeps its statistics."""
-    return all(parameter.requires_grad for parameter in layer.parameters())
+    return all(parameter.requires_grad or parameter in trained for parameter in layer.parameters())

@@ -35,7 +35,8 @@ class Replica:
         teachers: Mapping[str, str] | None = None,
         resting: RestingInPasses | None = None,
     ) -> None:
-        self.model, self.norms, self._resting = model, Norms(model), resting
+        self.model, self._resting = model, resting
+        self.norms = Norms(model, resting.trained) if resting else Norms(model)
         self._tensors = tensors = tensors_of(model) | model.state_dict(keep_vars=True)
         embeddings = [each.weight for each in model.modules() if isinstance(each, nn.Embedding | nn.EmbeddingBag)]
         tables = (name for name, tensor in tensors.items() if any(tensor is each for each in embeddings))

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from typing import Any
 
+from torch import Tensor
 from torch.utils.data import (
     BatchSampler,
     DataLoader,
@@ -91,7 +92,7 @@ class _Without:
         first: list[int] = []
         missing = 0
         for index in self.sampler:
-            if index in self._left_out:
+            if _number(index) in self._left_out:
                 missing += 1
                 continue
             if len(first) < self._batch_rows:
@@ -111,9 +112,14 @@ class _Only:
         return (list(itertools.islice(indexes, self._batch_rows)) for _ in self._draw()[:: self._batch_rows])
 
 
+def _number(index: Any) -> Any:
+    """A sampler over a tensor yields tensors, which a set tells apart by identity."""
+    return index.item() if isinstance(index, Tensor) and index.numel() == 1 else index
+
+
 def _drawn(sampler: Iterable[int], wanted: set[int], rows: int) -> list[int]:
     """As often as one epoch draws them, so that their loss is the one that the loop lowers."""
-    return [index for index in itertools.islice(sampler, rows) if index in wanted]
+    return [index for index in itertools.islice(map(_number, sampler), rows) if index in wanted]
 
 
 def _each_once(sampler: Iterable[int], wanted: set[int], rows: int) -> list[int]:
