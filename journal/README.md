@@ -662,3 +662,8 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Dropout in a first layer got a parent refused](bug-dropout-taken-for-a-jolt.md)
 - [A class that was saved as null was dropped, and three forms of files had no remedy](bug-nulls-partitions-and-zones.md)
 - [A test waited for an event that a sound site need not log](bug-test-waits-for-an-overtaken-site.md)
+- [A BatchNorm that one site had frozen broke the passes](bug-frozen-batchnorm-breaks-passes.md)
+- [A sampler whose indexes are a tensor withheld no row](bug-tensor-indexes-withhold-nothing.md)
+- [A raw parent passed `doctor`, and was refused in mid-run](bug-raw-parent-tried-at-the-wrong-times.md)
+- [A loader with one unshuffled batch lost all passes](bug-one-batch-judges-nothing.md)
+- [With `steps`, the `Trainer`'s warm-up filled the run](bug-trainers-warm-up-fills-the-run.md)

@@ -211,6 +211,12 @@ def test_a_scheduler_that_the_trainer_was_given_spans_the_runs_steps(site, tmp_p
     assert len(rates) == STEPS and rates.index(max(rates)) == 10 and rates[-1] < 1e-3
 
 
+@pytest.mark.parametrize(("own_steps", "warm_up", "peak"), [(4000, 400, 4), (4000, 0.1, 4), (4000, 8, 8), (12, 11, 11)])
+def test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run(site, tmp_path, own_steps, warm_up, peak):
+    _, rates = train(site, tmp_path, max_steps=own_steps, warmup_steps=warm_up)
+    assert len(rates) == STEPS and rates.index(max(rates)) == peak and 0 < rates[-1] < 0.04
+
+
 def test_the_trainers_shares_of_the_steps_are_of_the_runs(site, tmp_path):
     assert len(train(site, tmp_path, logging_steps=0.25)[1]) == 4
 

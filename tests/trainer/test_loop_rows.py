@@ -78,3 +78,8 @@ def test_indexes_in_a_tensor_are_withheld_like_those_in_a_list(sampler):
 
     indexes = torch.randperm(2000, generator=torch.Generator().manual_seed(0))[:1800]
     assert all(found := parts_of(indexes)) and found == parts_of(indexes.tolist())
+
+
+@pytest.mark.parametrize("size", [600, 1000, 4096])
+def test_a_loader_in_order_without_a_batch_to_spare_is_judged_by_a_sample(size):
+    assert split(loader := DataLoader(range(1000), size)) == (loader, None)

@@ -57,7 +57,8 @@ def is_shuffled(loader: Loader[Any]) -> bool:
 def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loader[Batch], WithheldBatches | None]:
     """The batches to train on, and those withheld. All have sizes that the loader itself gives.
 
-    Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
+    Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none,
+    and nor does one that has no whole batch to spare.
     """
     if not is_plain(loader):
         return loader, None
@@ -69,6 +70,8 @@ def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loade
     together = size if isinstance(batches.sampler, SequentialSampler) else 1
     drawn = sorted(set(map(int, batches.sampler.indices))) if type(batches.sampler) is SubsetRandomSampler else None
     cut = withholding.cut(data if drawn is None else Subset(data, drawn), together)
+    if together > 1 and not len(cut.evenly):
+        return loader, None
     steering, judging, untrained = (
         {row if drawn is None else drawn[row] for row in each.tolist()}
         for each in (cut.steering, cut.evenly, cut.untrained)
