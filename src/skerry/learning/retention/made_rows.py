@@ -3,6 +3,8 @@
 Half of them move only in the ways in which real rows differ, and so look like real ones. The others take the shortest
 way, which also finds a fault that breaks those patterns. If many get nowhere, they go the way that all rows agree on,
 in growing steps, which finds a fault far out in a few sensors. They never leave the site, and are never stored.
+
+Spikes push a class down on the way to them, where those ways may never lead. So some rows head for a spike instead.
 """
 
 from collections import deque
@@ -32,6 +34,8 @@ ARRIVED = -1.0  # in log odds
 FAR = 2.0  # times as sure as the parent is of a typical real row
 LONGEST_STEP = 0.3  # in spreads, of a typical reading
 MOST_SURE = 12.0  # in log odds
+KEPT_SPIKES, SPIKES_SHARE = 32, 0.25  # and the share of the made rows that may head for one
+BEYOND = 1.3  # times as sure as a made row is to become, and as a typical real row, is the parent of its spike
 TAILS = 0.05  # of the real values at each end, which may be codes or spikes, and so set no spread
 
 
@@ -46,6 +50,7 @@ class Stock:
     def __init__(self, twin: Twin, reading: Reading, seed: int) -> None:
         self._twin, self._reading, self._random = twin, reading, torch.Generator().manual_seed(seed)
         self._real: Inputs | None = None
+        self._spikes: Inputs | None = None
         self._sets, self._draws_left = deque[MadeRows](maxlen=KEPT_SETS), 0
         self._tries, self._arrivals = np.zeros((2, reading.classes))
 
@@ -55,13 +60,11 @@ class Stock:
         is_known: NDArray[np.bool_] = (self._arrivals > 0) | (self._tries < FUTILE_TRIES)
         return is_known
 
-    def take(self, rows: Inputs, is_right: Tensor) -> None:
+    def take(self, rows: Inputs, is_right: Tensor, is_spike: Tensor) -> None:
         """Only shortly before it makes more."""
-        if self._draws_left * rows.count > KEPT_ROWS or not is_right.any():
-            return
-        new = rows[is_right.nonzero()[:, 0].cpu()]
-        both = new + self._real if self._real and self._real.shape == new.shape else new
-        self._real = both[torch.arange(min(both.count, KEPT_ROWS))]
+        if self._draws_left * rows.count <= KEPT_ROWS:
+            self._real = _newest(self._real, rows, is_right, KEPT_ROWS)
+            self._spikes = _newest(self._spikes, rows, is_spike, KEPT_SPIKES)
 
     def draw(self, is_wanted: NDArray[np.bool_]) -> MadeRows | None:
         self._draws_left -= 1
@@ -76,19 +79,31 @@ class Stock:
     def _make(self, real: Inputs, wanted: Tensor) -> None:
         self._draws_left = SET_ROWS * USES // DRAWN_ROWS
         classes = wanted[torch.randint(len(wanted), (SET_ROWS,), generator=self._random)]
-        if made := make_rows(self._twin, self._reading, real, classes, self._random):
+        if made := make_rows(self._twin, self._reading, real, classes, self._random, self._spikes):
             self._sets.append(made)
             np.add.at(self._tries, classes.numpy(), 1)
             np.add.at(self._arrivals, classes.numpy(), _has_arrived(made.odds, classes).cpu().numpy())
 
 
-def make_rows(twin: Twin, reading: Reading, real: Inputs, classes: Tensor, random: torch.Generator) -> MadeRows | None:
+def _newest(old: Inputs | None, rows: Inputs, is_taken: Tensor, most: int) -> Inputs | None:
+    if not is_taken.any():
+        return old
+    new = rows[is_taken.nonzero()[:, 0].cpu()]
+    both = new + old if old and old.shape == new.shape else new
+    return both[torch.arange(min(both.count, most))]
+
+
+def make_rows(
+    twin: Twin, reading: Reading, real: Inputs, classes: Tensor, random: torch.Generator, spikes: Inputs | None = None
+) -> MadeRows | None:
     """One for each of `classes`. None for a model that has neither readings nor embeddings."""
-    if not (values := twin.movable(real)):
+    rows = real + spikes if spikes and spikes.shape == real.shape else real
+    if not (values := twin.movable(rows)):
         return None
     count, sizes = len(classes), [each[0].numel() for each in values.values()]
-    ways, spreads = _ways(torch.cat([each.reshape(real.count, -1).float() for each in values.values()], 1))
-    seeds, each_row = real[torch.randint(real.count, (count,), generator=random)], torch.arange(count)
+    points = torch.cat([each.reshape(rows.count, -1).float() for each in values.values()], 1)
+    ways, spreads = _ways(points[: real.count])
+    seeds, each_row = real[starts := torch.randint(real.count, (count,), generator=random)], torch.arange(count)
 
     def moved(moves: Tensor) -> Inputs:
         parts = zip(values.items(), torch.split(moves * spreads, sizes, 1), strict=True)
@@ -104,6 +119,17 @@ def make_rows(twin: Twin, reading: Reading, real: Inputs, classes: Tensor, rando
         torch.randint(odds.shape[1], (count,), generator=random),
     )
 
+    to_spikes = ways.new_zeros(count, 1)
+    if rows is not real:
+        ends = torch.randint(real.count, rows.count, (count,), generator=random)
+        with torch.no_grad():
+            heights = reading.odds(reading.logits(twin.parent(rows[ends])))[each_row, places, classes]
+        is_heading = (torch.rand(count, generator=random).to(sure) < SPIKES_SHARE) & (
+            heights > BEYOND * goals.fmax(sure)
+        )
+        to_spikes = ((points[ends] - points[starts]) / spreads).nan_to_num(0, 0, 0) * is_heading[:, None]
+    is_heading = to_spikes.any(1, keepdim=True)
+
     def logits_at(moves: Tensor) -> Tensor:
         return reading.logits(twin.parent(moved(moves)))
 
@@ -117,7 +143,7 @@ def make_rows(twin: Twin, reading: Reading, real: Inputs, classes: Tensor, rando
             moves = moves.detach() + way * length.nan_to_num().clamp(0, longest * growth**step)[:, None]
         return moves
 
-    moves = walk(lambda slope: torch.where(is_along, slope @ ways.T @ ways, slope), 1)
+    moves = walk(lambda slope: to_spikes.where(is_heading, torch.where(is_along, slope @ ways.T @ ways, slope)), 1)
     odds = reading.odds(logits_at(moves))
     if (is_astray := ~_has_arrived(odds, classes)).sum() > MOST_ASTRAY * count:
         far_odds = reading.odds(far_logits := logits_at(far := walk(lambda slope: _agreed_way(slope, classes), GROWTH)))

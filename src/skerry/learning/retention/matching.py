@@ -20,7 +20,7 @@ PULL = 4.0  # times the parent's chance for a class in a real row, which is how 
 SLACK = 0.5  # in log odds: the shortfall at which that pull is whole. It never pulls down
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
 FLOOR = 0.5  # of the parent's log odds in a made row, below which it resists a push
-RESISTANCE = 32.0  # times the usual weight, at a push of 1 or more
+RESISTANCE = 16.0  # times the usual weight, at a push of 1 or more
 ROUNDING = 1e-3  # of a smoothed label, once it has been mixed
 MOST_ROWS = 32  # of a batch
 
@@ -55,9 +55,7 @@ class Matching:
             logits = reading.logits(twin.parent(real))
         if not (self._has_classes or reading.is_decided(logits)):
             return None
-        known = reading.odds(logits)
-        self._stock.take(real, reading.is_right(known, truths))
-        return self._losses(real, truths, known, is_kept, weight / is_kept.sum() ** 0.5)
+        return self._losses(real, truths, reading.odds(logits), is_kept, weight / is_kept.sum() ** 0.5)
 
     def _marks(self, labels: Tensor, truths: Tensor) -> Tensor:
         """A row counts for a column wherever its label is above the least. So a target that varies is never scarce."""
@@ -69,12 +67,15 @@ class Matching:
 
     def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_], weight: float) -> Losses:
         twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)
+        is_other = (truths == 0) & kept
+        if not reading.has_flags:
+            is_other &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
+        is_spike = is_other & (known > FAR)
+        self._stock.take(real, reading.is_right(known, truths), is_spike.flatten(1).any(1))
         made = self._stock.draw(is_kept)
         joint = made.rows + real if made and made.rows.shape == real.shape else real
         logits = reading.logits(twin.child(joint, real.count))
-        odds, is_other = reading.odds(logits), (truths == 0) & kept
-        if not reading.has_flags:
-            is_other &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
+        odds = reading.odds(logits)
         self._mistakes.see(known, truths == 1, is_other)
         is_fit = is_other & (known < self._mistakes.held_below)
         may_rise = torch.from_numpy(self._census.has_rows).to(known.device)
@@ -83,7 +84,7 @@ class Matching:
         loss = (pulls * PULL * known.sigmoid().where(is_fit, 0)).sum(-1).mean()
         loss = loss + _miss(odds[-real.count :], known, weight * is_fit, may_rise)
         misses = (odds[-real.count :].detach().sigmoid() - truths).nan_to_num().abs()
-        errors = torch.stack([misses[is_fit | (is_other & (known > FAR))].sum(), misses.sum()])
+        errors = torch.stack([misses[is_fit | is_spike].sum(), misses.sum()])
         if made:
             if joint is real:
                 count = made.rows.count
