@@ -409,3 +409,25 @@ def test_a_fault_that_only_a_code_shows_is_kept_where_that_enters_by_einsum():
     torch.manual_seed(0)
     model = trained(child_of(trained(Summed(), LAST_MONTH, 800)), THIS_MONTH, STEPS)
     assert (model(*coded(1000, [1.0, 0, 0, 0])[:2]).argmax(1) == 1).float().mean() > 0.95
+
+
+def test_spikes_do_not_cost_an_absent_fault_its_rows_at_full_load():
+    def loaded(count, faults, spikes=0.0):
+        """All sensors follow the load, so a lower load looks like the fault too."""
+        load, labels = (1.2 * torch.rand(count, 1)).clamp(max=1), (torch.rand(count) < faults).long()
+        features = 3 * load - 1.5 + 0.05 * torch.randn(count, 16)
+        features[:, 0] += 0.3 * torch.randn(count) + 2 * labels
+        features[:, 0] += (torch.rand(count) < spikes) * (10 + 10 * torch.rand(count))
+        return features, labels
+
+    def trained(model, steps, *shares):
+        recipe = Recipe(model, None, pretrained=True)
+        for step in range(steps):
+            recipe.step(loaded(32, *shares), step / steps)
+        return model
+
+    torch.manual_seed(2)
+    parent, (features, _) = trained(dense(2), 2 * STEPS, 0.05), loaded(4000, 1.0)
+    child, at_full_load = trained(child_of(parent), STEPS, 0.0, 0.03), features[features[:, 1] > 1.3]
+    before, after = (100 * model(at_full_load).argmax(1).float().mean() for model in (parent, child))
+    assert after > before - 3 > 80

@@ -35,7 +35,7 @@ FAR = 2.0  # times as sure as the parent is of a typical real row
 LONGEST_STEP = 0.3  # in spreads, of a typical reading
 MOST_SURE = 12.0  # in log odds
 KEPT_SPIKES, SPIKES_SHARE = 32, 0.25  # and the share of the made rows that may head for one
-BEYOND = 1.3  # times as sure as a made row is to become, and as a typical real row, is the parent of its spike
+BEYOND = 1.3  # a spike's odds must be so many times a made row's goal, and a typical real row's odds
 TAILS = 0.05  # of the real values at each end, which may be codes or spikes, and so set no spread
 
 
@@ -124,10 +124,9 @@ def make_rows(
         ends = torch.randint(real.count, rows.count, (count,), generator=random)
         with torch.no_grad():
             heights = reading.odds(reading.logits(twin.parent(rows[ends])))[each_row, places, classes]
-        is_heading = (torch.rand(count, generator=random).to(sure) < SPIKES_SHARE) & (
-            heights > BEYOND * goals.fmax(sure)
-        )
-        to_spikes = ((points[ends] - points[starts]) / spreads).nan_to_num(0, 0, 0) * is_heading[:, None]
+        is_drawn = torch.rand(count, generator=random).to(sure) < SPIKES_SHARE
+        to_spikes = ((points[ends] - points[starts]) / spreads).nan_to_num(0, 0, 0)
+        to_spikes *= (is_drawn & (heights > BEYOND * goals.fmax(sure)))[:, None]
     is_heading = to_spikes.any(1, keepdim=True)
 
     def logits_at(moves: Tensor) -> Tensor:
