@@ -34,8 +34,9 @@ ARRIVED = -1.0  # in log odds
 FAR = 2.0  # times as sure as the parent is of a typical real row
 LONGEST_STEP = 0.3  # in spreads, of a typical reading
 MOST_SURE = 12.0  # in log odds
-KEPT_SPIKES, SPIKES_SHARE = 32, 0.25  # and the share of the made rows that may head for one
-BEYOND = 1.3  # a spike's odds must be so many times a made row's goal, and a typical real row's odds
+KEPT_SPIKES, SPIKES_SHARE = 32, 0.2  # and the share of the made rows that may head for one
+BEYOND = 1.3  # times as sure as the parent is of a typical real row, for a row to count as a spike
+EARLY = 0.25  # of its goal, at which such a row stops. Nearer to the spikes, their fight slows all other learning
 TAILS = 0.05  # of the real values at each end, which may be codes or spikes, and so set no spread
 
 
@@ -126,8 +127,9 @@ def make_rows(
             heights = reading.odds(reading.logits(twin.parent(rows[ends])))[each_row, places, classes]
         is_drawn = torch.rand(count, generator=random).to(sure) < SPIKES_SHARE
         to_spikes = ((points[ends] - points[starts]) / spreads).nan_to_num(0, 0, 0)
-        to_spikes *= (is_drawn & (heights > BEYOND * goals.fmax(sure)))[:, None]
+        to_spikes *= (is_drawn & (heights > BEYOND * sure))[:, None]
     is_heading = to_spikes.any(1, keepdim=True)
+    goals = goals.where(~is_heading[:, 0], EARLY * goals)
 
     def logits_at(moves: Tensor) -> Tensor:
         return reading.logits(twin.parent(moved(moves)))
