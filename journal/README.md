@@ -603,6 +603,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The learning simulator did not decide as real nodes do](bug-simulated-seal-differs.md)
 - [An overloaded fleet spent its last passes' bytes on spare copies](bug-spare-totals-in-an-overload.md)
 - [Moderate spikes, or a smaller unit, lost an absent fault](bug-spikes-drag-a-kept-fault-down.md)
+- [Spikes cost an absent fault up to 13 points, now and then](bug-spikes-cost-an-absent-fault-now-and-then.md)
 - [A trainer that was starting again counted as lost, and the seal dropped all passes](bug-starting-trainer-counts-as-lost.md)
 - [A latitude that the model had no use for got a task refused](bug-useless-latitude-refused.md)
 - [Holding the passes for absent sites](holding-the-passes.md)
