@@ -668,3 +668,5 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A raw parent passed `doctor`, and was refused in mid-run](bug-raw-parent-tried-at-the-wrong-times.md)
 - [A loader with one unshuffled batch lost all passes](bug-one-batch-judges-nothing.md)
 - [With `steps`, the `Trainer`'s warm-up filled the run](bug-trainers-warm-up-fills-the-run.md)
+- [A loop's stream with time first aligned on an eighth of its rows](bug-time-first-sample.md)
+- [A site that froze its body ahead of its peers was unlearned](bug-late-freeze.md)

@@ -1,5 +1,7 @@
 """A loop that unfreezes or freezes a layer once goes on like that after a restart."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
 
@@ -64,6 +66,24 @@ def test_a_site_that_lost_its_disk_aligns_what_its_peers_have_thawed(site, monke
     site.cutoff_at = 0
     first, *others = trains_at(99, site, model := task.build_model(), at_first=False)
     assert first and not any(others)
+
+
+@pytest.mark.parametrize(("rows_that_train", "thaws"), [(300, True), (50, False), (0, False)])
+def test_a_site_that_froze_a_layer_ahead_of_most_aligns_it(site, monkeypatch, rows_that_train, thaws):
+    def contributors(_):
+        own = site.last().label
+        peer = SimpleNamespace(weight=rows_that_train, unmoved="")
+        return [SimpleNamespace(weight=own.weight, unmoved=own.unmoved), peer]
+
+    def obey(*_):
+        raise Stopped
+
+    monkeypatch.setattr(Inbox, "offer", lambda *_: Read())
+    monkeypatch.setattr(Follower, "_obey", obey)
+    monkeypatch.setattr("skerry.trainer.aligning.follower.is_admitted", lambda *_: True)
+    monkeypatch.setattr("skerry.trainer.aligning.source.contributors_of", contributors)
+    site.cutoff_at = 6
+    assert {*trains_at(99, site, task.build_model(), at_first=True, flips_at=2)} == {thaws}
 
 
 def with_batchnorm(is_frozen):

@@ -91,7 +91,7 @@ class Contributor(Struct, frozen=True):
     keepers: tuple[str, ...]
     correction: str | None = None  # in version 2, the id of one of the manifest's corrections
     left_out: int = 0  # rows whose targets are outside `target_range`
-    unmoved: str = ""  # in hexadecimal digits, a bit for each tensor that it trains and had yet to move
+    unmoved: str = ""  # bits for the tensors that it trains and had yet to move, or has frozen: `resting.Unmoved`
 
 
 class Excluded(Struct, frozen=True):

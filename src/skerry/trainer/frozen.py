@@ -3,9 +3,11 @@
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
-from torch import nn
+from torch import Tensor, nn
 
 from skerry.formats.layout import Layout
+from skerry.formats.manifest import Contributor
+from skerry.learning.resting import refrozen_by_few
 from skerry.tasks.batchnorm import BatchNorm
 from skerry.tensors.state import State
 
@@ -15,7 +17,13 @@ class Frozen:
         planned = {spec.name for spec in layout.tensors if spec.trainable}
         self._weights = {name: weight for name, weight in model.named_parameters() if name in planned}
         self._norms = {path: each for path, each in model.named_modules() if isinstance(each, BatchNorm)}
-        self._at_first, self._throughout = set[str](), set[str]()
+        self._model, self._at_first, self._throughout = model, set[str](), set[str]()
+        self.contributors: Callable[[], Sequence[Contributor]] = list  # of the average
+
+    @property
+    def refrozen(self) -> list[Tensor]:
+        """Those that are frozen now, and were not always."""
+        return [self._weights[name] for name in self._now().intersection(self._weights) - self._throughout]
 
     def enter_loop(self, saved: Mapping[str, Sequence[str]] | None) -> None:
         """A weight that the program now begins with in another way has been mended, and stays so."""
@@ -31,7 +39,12 @@ class Frozen:
         self._throughout = {name for name in self._throughout if not self._weights[name].requires_grad}
 
     def follow(self, average: Callable[[], State], initial: Callable[[], State]) -> None:
-        """Thaws what peers have trained and this loop never came to, as after a lost disk."""
+        """Thaws what peers have trained and this loop never came to, as after a lost disk, or has frozen ahead of most.
+
+        What most have frozen stays so: it may be a first stage, whose outputs are now the targets.
+        """
+        for weight in refrozen_by_few(self._model, self.contributors()) if self.refrozen else ():
+            weight.requires_grad_()
         now, first = (average(), initial()) if self._throughout else ({}, {})
         for name in [name for name in self._throughout if not np.array_equal(now[name], first[name])]:
             self._weights[name].requires_grad_()

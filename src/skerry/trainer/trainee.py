@@ -159,7 +159,8 @@ class Trainee:
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
-        label = replace(label, left_out=self.left_out.rows, unmoved=self.unmoved.encode(), own_scores=self.own_scores())
+        unmoved = self.unmoved.encode(self.frozen.refrozen)
+        label = replace(label, left_out=self.left_out.rows, unmoved=unmoved, own_scores=self.own_scores())
         label = replace(label, class_means=self.class_means.encoded(mixer.scales.of_batches, self.rows))
         rest = {
             "optimizer": self._optimizer.state_dict(),

@@ -6,13 +6,13 @@ from functools import partial
 from itertools import islice
 from typing import Any
 
-from skerry.data.nested import rows_in
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention import keeper
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.tasks.objective import Loss
+from skerry.trainer.aligning.admission import contributors_of
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_losses import StandIn
@@ -25,7 +25,7 @@ from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import Schedules
 from skerry.trainer.scoring import site_info, withholding_of
 from skerry.trainer.trainee import Trainee
-from skerry.validation.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample
+from skerry.validation.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample, fewest_rows
 
 
 class GradientSource:
@@ -102,6 +102,7 @@ class GradientSource:
         if trainee.may_show_a_row or trainee.refusal not in (None, UNJUDGED):
             return None
         trainee.suits = partial(self._intake.suits, self._batches)
+        trainee.frozen.contributors = partial(contributors_of, bundle)
         if self._watch.constraints.bounds.found:
             reporter.problem = "it takes no part in aligning: training constrains its weights, and has no `project`"
             return None
@@ -131,7 +132,7 @@ class GradientSource:
         if self._task_gradients:
             self._task_gradients.see(batch[1], self._bundle.plan.training.batch_size)  # after the rows' indexes
         else:
-            self._sample.see(batch, rows_in(batch))
+            self._sample.see(batch, fewest_rows(batch, getattr(self._loader, "batch_size", None)))
 
     def _sample_again(self) -> None:
         """From the same batches as before the restart, since earlier passes have trained on the others.
