@@ -94,7 +94,7 @@ class Unmoved:
             self._zeros, self._stepped = zeros if has_opened else [], set()
 
     def encode(self, refrozen: Iterable[Tensor] = ()) -> str:
-        """In hexadecimal digits, a bit for each place, and then one for each that is `refrozen`. Empty if none is set."""
+        """In hexadecimal, a bit for each place, and then one for each that is `refrozen`. Empty if none is set."""
         trained = (self._pushed | self._blocked) - self._moved
         self._moved.update(weight for weight in trained if digest(weight.data) != self._places[weight][1])
         bits = sum(1 << self._places[weight][0] for weight in trained - self._moved)
