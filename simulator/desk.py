@@ -10,6 +10,7 @@ import msgspec
 from simulator.annals import Annals, Steering
 from simulator.stand_ins import StandInLearner, padded, stand_in_correction, unpadded
 from skerry.formats.chunks import index_of, name_of
+from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
 from skerry.merge.desk import Told
@@ -104,7 +105,9 @@ class StandInDesk:
             raise ValueError(f"an update for {since}, and not for {own}")
         self._hold(part, Lineage(*after), kept + after[0] - since[0] if since else 0)
 
-    async def gradients(self, steering: bytes, within_s: float, size: float) -> Sequence[bytes] | None:
+    async def gradients(
+        self, steering: bytes, within_s: float, size: float, present: Present = ()
+    ) -> Sequence[bytes] | None:
         assert 0 < size <= 1
         serial, weights = _steering(steering).serial, self._plan.layout.size * self._slowness()
         if self.reading() is None or self._learner.are_batches_bad():

@@ -32,9 +32,9 @@ def test_a_poor_site_is_among_those_that_finish_the_passes(monkeypatch, setting)
 
 
 def test_a_poor_site_sends_short_gradients_in_nearly_all_whole_passes(monkeypatch):
-    async def gradients(desk, steering, within_s, size, original=StandInDesk.gradients):
+    async def gradients(desk, steering, within_s, size, present, original=StandInDesk.gradients):
         sizes.append(size)
-        return await original(desk, steering, within_s, size)
+        return await original(desk, steering, within_s, size, present)
 
     sizes = []
     monkeypatch.setattr(StandInDesk, "gradients", gradients)

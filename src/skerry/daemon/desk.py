@@ -15,6 +15,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.saved_views import Drawer, SavedView
 from skerry.daemon.trainer_server import ACTIVE, TICK_S, TrainerServer
 from skerry.errors import BadInput
+from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import Lineage
 from skerry.linux import release_freed_memory
@@ -110,9 +111,11 @@ class SiteDesk:
     async def apply(self, part: int, update: bytes) -> None:
         await asyncio.to_thread(self._of(part).change, PartView.updated, update)
 
-    async def gradients(self, steering: bytes, within_s: float, size: float) -> Sequence[bytes] | None:
+    async def gradients(
+        self, steering: bytes, within_s: float, size: float, present: Present = ()
+    ) -> Sequence[bytes] | None:
         views = [partial(each.view.views, each.part) for each in self._saved]
-        offer = await self._ask_at(views, Pass(_steering(steering), within_s, size), self._has_working_trainer)
+        offer = await self._ask_at(views, Pass(_steering(steering), within_s, size, present), self._has_working_trainer)
         return offer.addends if offer else None
 
     async def step(self, part: int, state: bytes, gradients: Mapping[int, bytes], steering: bytes) -> bytes:

@@ -21,6 +21,8 @@ QUANTITIES = b"\0"  # in place of the shares, which never end so: the targets ha
 _ALL = 15
 _MAIN = struct.Struct("<HB")
 
+Present = tuple[tuple[int, float], ...]  # each class that absent sites have most of, and the share of it that is left
+
 
 class FleetMix(Struct, frozen=True, omit_defaults=True):
     """Of the rows that train, at all sites."""

@@ -7,6 +7,7 @@ overlap, and may be cancelled at any time. None waits for a gradient that is bei
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from skerry.formats.class_shares import Present
 from skerry.formats.visits import Lineage
 
 
@@ -57,7 +58,9 @@ class Desk(Protocol):
     async def apply(self, part: int, update: bytes) -> None:
         """Afterwards the site can pass on the same changes."""
 
-    async def gradients(self, steering: bytes, within_s: float, size: float) -> Sequence[bytes] | None:
+    async def gradients(
+        self, steering: bytes, within_s: float, size: float, present: Present = ()
+    ) -> Sequence[bytes] | None:
         """A message for each part, at the views, of at most `size` times the usual length.
 
         None as soon as it is clear that the trainer will give none.

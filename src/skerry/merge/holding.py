@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.formats.class_shares import MOST_EXACT, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, Present, decode_shares
 from skerry.formats.manifest import Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
@@ -69,6 +69,13 @@ class Stakes:
     def own_share(self, sites: Collection[int]) -> float:
         """Of all classes, unless they are too few to matter."""
         return self._shares(sites, OWN_SHARE)[0] * self.has_own_classes(sites)
+
+    def present(self, away: Collection[int]) -> Present:
+        if not self.has_own_classes(away):
+            return ()
+        absent, rows = sum(self._rows[site] for site in away if site in self._rows), self._all_rows
+        left = 1 - absent / np.where(rows, rows, 1)
+        return tuple((int(each), round(float(left[each]), 6)) for each in np.flatnonzero(left < 1 - OWN_SHARE))
 
     def _shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
         """Of all classes and of all rows: the classes of which these sites have more than that share."""

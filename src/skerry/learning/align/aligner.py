@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from skerry.fleet.cells import CELL_SIZE
 from skerry.formats.align import AlignPlan, Turn, TurnReport
+from skerry.formats.class_shares import Present
 from skerry.learning.align.judge import JUDGE_EVERY, Losses
 from skerry.learning.align.remainders import Remainders
 from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
@@ -74,6 +75,7 @@ class Aligner:
         self._gradient_rows, self._loss_sum = 0, 0.0
         self.class_mix: ClassMix | None = None  # for the glue to set, if the loss could be adjusted
         self.finding: Finding | None = None  # likewise: why the site is to add no gradient and no loss
+        self.present: Present = ()  # likewise
         self._measured: int | None = None
         self._withheld_losses: dict[int, float] = {}  # by pass of this turn
         self._earlier_losses: tuple[float, float] | None = None
@@ -118,6 +120,7 @@ class Aligner:
             self._earlier_losses = losses[0], losses[max(losses)]
         self._withheld_losses = {each: losses[each] for each in (AVERAGE, START) if each in losses}
         self._gauge.forget()
+        self.present = ()
         if not self._is_sharing:
             self._shared.begin(turn, correction, state)
         self._remainders = Remainders(self._shared.descent, self._plan.settings.kept)

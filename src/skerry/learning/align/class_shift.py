@@ -16,7 +16,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, label_counts, shuffled
 from skerry.data.devices import tolerated
-from skerry.formats.class_shares import FleetMix
+from skerry.formats.class_shares import FleetMix, Present
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.failures import describe_error
@@ -46,21 +46,27 @@ class ClassShift:
         self._load, self._model, self._data, self._site = task, model, data, site
         self.is_drawn = False  # rare classes are drawn more often, which balances them already. Until `adjust`
         self._is_wanted = False
+        self._present: Present = ()
         self._leanings: list[float] | None = None
 
     def tell(self, aligner: Aligner) -> None:
         """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
         aligner.class_mix = self.vote
-        self.adjust(aligner.adjusts)
+        self.adjust(aligner.adjusts, aligner.present)
 
     def evidence(self, rows: int) -> tuple[float, ...]:
         """What whole passes decide by. Empty if the site has no say."""
         return tuple(self.vote.evidence(rows).tolist()) if self.vote else ()
 
-    def adjust(self, is_wanted: bool) -> Floats | None:
+    def adjust(self, is_wanted: bool, present: Present = ()) -> Floats | None:
         """Outside the passes. Returns the fleet's mix of classes, if the loss is then adjusted towards that."""
-        self._is_wanted, self.is_drawn = is_wanted, False
+        self._is_wanted, self._present, self.is_drawn = is_wanted, present, False
         return self._own.mix.fleet if not self.trouble and is_wanted and self._own else None
+
+    @property
+    def present(self) -> Present:
+        """What is yet to be made up for. A site's own mix covers it all, and drawing covers a class that has rows."""
+        return () if self._is_wanted else tuple(each for each in self._present if not (self.is_drawn and each[1]))
 
     @property
     def trouble(self) -> str | None:

@@ -26,7 +26,8 @@ from skerry.data.sifting import (
     unusable,
     with_draw,
 )
-from skerry.formats.class_shares import FleetMix
+from skerry.formats.class_shares import FleetMix, Present
+from skerry.learning.align.absent_classes import loss_without_the_absent
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
@@ -114,7 +115,7 @@ class TaskGradients:
     def backward(self, batch: Any) -> float:
         """Adds its gradient to `.grad`. Returns its loss."""
         with torch.enable_grad():
-            torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch)))
+            torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch), self.shift.present))
         keeper.add_gradient(self._model)
         return loss.item()
 
@@ -249,13 +250,13 @@ class TaskGradients:
     def objective(self) -> Objective:
         return self.task.objective(self._model, self._data)
 
-    def _loss(self, batch: Any) -> Tensor:
+    def _loss(self, batch: Any, present: Present = ()) -> Tensor:
         objective = self.objective
         if objective.is_guess and not self.task.kind:
             objective.kind = "quantities" if self._fleet_mix.are_quantities else "flags"
             objective.is_unsure &= not self._fleet_mix.shares
         with self.shift.applied(), in_spreads(self._model):
-            return objective.loss(self._model, for_model(batch, self._model))
+            return loss_without_the_absent(objective, self._model, for_model(batch, self._model), present)
 
     @cached_property
     def _fleet_mix(self) -> FleetMix:

@@ -78,7 +78,7 @@ class _Run:
 
     @cached_property
     def _outage(self) -> Outage:
-        return Outage(self._setup, self._contributions if self._trial.whole.away else {})
+        return Outage(self._setup, self._contributions if self._trial.has_absences else {})
 
     def each(self, method: Callable[..., T], *args: object, **kwargs: object) -> list[T]:
         assert self.own
@@ -146,7 +146,8 @@ class _Run:
             alive.sort(key=lambda seat: (places[seat[0]], seat[1]))
             away = self._away(turn, turn.start + progress * (turn.end - turn.start))
             seats = [seat for seat in alive if self._random.random() >= self._trial.align.late and seat[1] not in away]
-            parts = self.each(Members.addends, set(seats), self._findings)
+            dead = {site for cell in turn.cells for site in self._setup.cells[cell]} - {site for _, site in alive}
+            parts = self.each(Members.addends, set(seats), self._findings, self._outage.stakes.present(away | dead))
             sent = {seat: each for part in parts for seat, each in part.items()}
             self._compare(seats)
             addends = [each for seat in seats if (each := sent[seat])]

@@ -12,6 +12,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, row_count
 from skerry.formats.align import Turn
+from skerry.formats.class_shares import Present
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Assessment
 from skerry.formats.withheld import Withheld
@@ -110,10 +111,13 @@ class Members:
         turn = self.shared.turn
         return [seat for _, _, seat in self._alive(turn.cells, turn.start + progress * (turn.end - turn.start))]
 
-    def addends(self, seats: Container[Seat], findings: Mapping[int, Finding]) -> dict[Seat, list[bytes] | None]:
+    def addends(
+        self, seats: Container[Seat], findings: Mapping[int, Finding], present: Present
+    ) -> dict[Seat, list[bytes] | None]:
         sent, device = {}, torch.device(self._trial.device).type
         for aligner, gradients, seat in self._members:
             if seat in seats:
+                aligner.present = present
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
                     gradients.add_to(aligner)
                 aligner.finding = findings.get(seat[1])

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 from torch import Tensor
 
+from skerry.formats.class_shares import Present
 from skerry.formats.whole import CodingSettings
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
@@ -71,11 +72,16 @@ class Member:
         return Reading(self._rows, evidence, self._source.classes, *losses, self._fit, self._leaning, *compared)
 
     def send(
-        self, steering: Steering, rows: int, has_time: Callable[[], bool] = lambda: True, size: float = 1.0
+        self,
+        steering: Steering,
+        rows: int,
+        has_time: Callable[[], bool] = lambda: True,
+        size: float = 1.0,
+        present: Present = (),
     ) -> Generator[Any, None, list[bytes] | None]:
         """At the replica's weights, on as many of these rows as there is time for, but enough to hide one."""
         replica, source, self._adjusts = self._replica, self._source, steering.adjusts
-        source.shift.adjust(steering.adjusts)
+        source.shift.adjust(steering.adjusts, present)
         source.shift.take_leaning()
         wanted = source.begin_pass(steering, min(self._rows, max(rows, self._least_rows)))
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()

@@ -7,7 +7,8 @@ and the turn's log. Each new baton clears away the rest.
 
 import asyncio
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from functools import partial
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ from skerry.formats.align_messages import (
     Sight,
     SliceName,
 )
+from skerry.formats.class_shares import Present
 from skerry.formats.manifest import Decision, Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
@@ -319,6 +321,11 @@ class Align:
         context.emit("turn", number=turn.number, cells=turn.cells, passes=turn.passes, rounds=len(log))
         return Rounds(self._setting, tag, turn, cells, log, attendance)
 
+    def _present(self, baton: Baton, away: Collection[int]) -> Present:
+        """The closing's log says for itself which members of dark cells are back."""
+        dark = (self._context.topology.cells[cell] for cell in baton.dark if cell not in steering.open_to(baton))
+        return self._holding.stakes.present(set(away).union(*dark))
+
     async def _take_turn(self, own: Rounds) -> None:
         for cell in self.batons.current.dark:  # so that the turn's last root knows whether it is back
             self._context.tasks.spawn(self.batons.look(self._counterpart(cell)))
@@ -356,7 +363,8 @@ class Align:
                 own.attendance.fetched_slowly = took_s > SLOW_HANDOVERS * self._schedule.handover_s
         if own and baton.turn:
             own.attendance.is_fetching = False
-            port.give(Work(own.tag, baton.turn, own.log, _names(handover), own.attendance.wants_addends))
+            present = partial(self._present, baton)
+            port.give(Work(own.tag, baton.turn, own.log, _names(handover), own.attendance.wants_addends, present))
         if baton.turn and not (own and own.log.end.progress >= 1):  # or a restart would lose what the turn made
             await self._clear_away(baton, own)
         await asyncio.Future()

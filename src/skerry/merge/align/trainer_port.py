@@ -8,13 +8,14 @@ A trainer's silence counts only while it owes an answer and the site runs, so no
 """
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from msgspec import Struct
 
 from skerry.formats.align import Turn, TurnReport
 from skerry.formats.align_messages import Result
+from skerry.formats.class_shares import Present
 from skerry.formats.withheld import Withheld
 from skerry.merge.align.log import Log
 from skerry.merge.chunks import Chunks
@@ -66,6 +67,7 @@ class Totals(Struct, tag=True):
     missed: list[int]  # the slices that lack this site's addend
     wanted: bool
     finding: Finding | None = None  # why the site is to have no share in the next pass
+    present: Present = ()  # for that pass
 
 
 class Again(Struct, tag=True):
@@ -103,6 +105,7 @@ class Pass(Struct, tag=True):
     steering: Steering
     within_s: float
     size: float
+    present: Present = ()
 
 
 class Correct(Struct, tag=True):
@@ -122,6 +125,7 @@ class Work:
     log: Log
     names: tuple[bytes, bytes]  # of the correction and the optimizer's state; empty for none
     wants_addends: Callable[[], bool]
+    present: Callable[[Collection[int]], Present] = lambda _: ()  # without these members
     had_last_pass: bool = False
     is_over: bool = False  # wherever its log ends
     beginnings: int = 0
@@ -327,7 +331,9 @@ class TrainerPort:
         was_in, work.had_last_pass = self._site in before.adders, after.progress >= 1
         missed = [slice for slice, total in enumerate(totals) if (self._site in total.toggled) == was_in]
         payloads = [total.payload for total in totals]
-        return Totals(payloads, after.progress, after.lineage, missed, work.wants(after.passes), self.finding)
+        is_wanted, end = work.wants(after.passes), work.log.end
+        present = work.present(end.absent | end.excused) if is_wanted else ()
+        return Totals(payloads, after.progress, after.lineage, missed, is_wanted, self.finding, present)
 
     def forgive(self) -> None:
         """When most trainers were late, none is to blame."""

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Course, Fetch, Fetched, Wanted
-from skerry.merge.holding import Holding
 from skerry.merge.visits import absences
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting
@@ -14,9 +13,9 @@ ASKING_GROWTH, ASKING_PATIENCES = 1.4, 3
 
 
 class Hold:
-    def __init__(self, setting: Setting, holding: Holding, ring: Ring, tasks: Background) -> None:
+    def __init__(self, setting: Setting, ring: Ring, tasks: Background) -> None:
         self._context, self._plan, self._calls = setting.context, setting.plan, setting.calls
-        self._holding, self._ring, self._tasks, self._ending_s = holding, ring, tasks, setting.ending_s
+        self._holding, self._ring, self._tasks, self._ending_s = setting.holding, ring, tasks, setting.ending_s
 
     def waiting(self, course: Course) -> Waiting | None:
         return self._holding.waiting(absences.awaited(self._holding.stakes, course)) if self._wait_s(course) else None

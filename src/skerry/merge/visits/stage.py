@@ -88,10 +88,12 @@ class Visits:
         self._around, self._tasks = around, Background(context.tasks)
         self._calls = calls = Calls(context, self._tasks)
         self._views = views.Views(context, store, desk, calls)
-        self._setting = Setting(context, plan, desk, calls, states.States(store, calls), self._views, [])
+        self._setting = Setting(
+            context, plan, desk, calls, states.States(store, calls), self._views, around.holding, []
+        )
         self.ring = Ring(self._setting, store, self._tasks, around.trade_end)
         self._writer = Writer(self._setting, store, chunks, self.ring)
-        self._hold = Hold(self._setting, around.holding, self.ring, self._tasks)
+        self._hold = Hold(self._setting, self.ring, self._tasks)
         self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
         self._closing: Closing | None = None

@@ -16,9 +16,11 @@ from msgspec.structs import replace
 
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
+from skerry.formats.align import marked
 from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
+from skerry.merge.holding import Holding
 from skerry.merge.visits.calls import Calls, Payloads, held, until_done
 from skerry.merge.visits.dealing import owed_bytes
 from skerry.merge.visits.states import LOST_VISITS, State, States, lost_visits
@@ -41,6 +43,7 @@ class Setting:
     calls: Calls
     states: States
     views: Views
+    holding: Holding
     sizes: list[int]  # of the parts; empty until the desk is open
 
     @property
@@ -325,7 +328,9 @@ class Visit:
         return messages
 
     async def _ask_trainer(self, size: float) -> Payloads | None:
-        messages = await self._desk.gradients(self.roster.baton.steering, self._plan.gradient_s, size)
+        baton = self.roster.baton
+        present = self._setting.holding.stakes.present(marked(baton.course.missed))
+        messages = await self._desk.gradients(baton.steering, self._plan.gradient_s, size, present)
         self.has_failed = not messages
         return tuple(messages) if messages else None
 

@@ -108,7 +108,7 @@ class Follower:
             case Totals():
                 aligner.apply(order.totals, order.progress, order.missed)
                 trainee.mixer.pass_suspicion = aligner.suspicion or self._record.suspicion
-                aligner.finding = order.finding
+                aligner.finding, aligner.present = order.finding, order.present
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
             case Again():
                 offer = Offer(offer.tag, offer.passes, offer.lineage)

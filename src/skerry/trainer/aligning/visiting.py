@@ -59,9 +59,9 @@ class Visitor:
             case Load(weights):
                 replica.put((replica.blocks[n], np.frombuffer(each, np.float32)) for n, each in weights.items())
                 self._loaded = loaded | weights.keys()
-            case Pass(steering, within_s, size) if member and is_loaded:
+            case Pass(steering, within_s, size, present) if member and is_loaded:
                 replica.load()
-                if messages := (yield from member.send(steering, self._plan.rows, timer(within_s), size)):
+                if messages := (yield from member.send(steering, self._plan.rows, timer(within_s), size, present)):
                     self._is_at_last_pass, parts = True, parts_of(replica.blocks, self._plan.settings)
                     return Offer(addends=[joined(messages[block.number] for block in each.blocks) for each in parts])
             case Read():

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from torch import Tensor
 
 from skerry.fleet.cells import rotated
+from skerry.formats.align import marked
 from skerry.formats.visit_messages import Course, Lot
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet
@@ -137,7 +138,8 @@ class _Run:
             ledger.fetch_state(*self._holders[part], owner)
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
-        sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering)
+        classes = self._outage.stakes.present(marked(self.course.missed))
+        sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering, classes)
         self._readings |= {site: each.reading for site, each in sent.items()}
         inboxes = ({block: {s: sent[s].messages[block] for s in present} for block in own} for own in self._hosted)
         found = self._fleet.scatter(worker.call, [(Worker.step, each, self.steering) for each in inboxes])

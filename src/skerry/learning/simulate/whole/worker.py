@@ -10,6 +10,7 @@ import torch
 from torch import Tensor
 
 from skerry.data.batches import row_count
+from skerry.formats.class_shares import Present
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
@@ -77,7 +78,7 @@ class Worker:
         return {number: owner.change_for(views[number], state) for number, state in self._states.items()}
 
     def send(
-        self, cell: int, changes: Mapping[int, bytes], members: Sequence[int], steering: Steering
+        self, cell: int, changes: Mapping[int, bytes], members: Sequence[int], steering: Steering, present: Present
     ) -> dict[int, Sent]:
         own = {site: self._members[site] for site in members if site in self._members}
         views = self._views[cell] = [view.changed(changes[view.block.number]) for view in self._views[cell]]
@@ -87,7 +88,7 @@ class Worker:
             quick_products(layout_of(self._model)),
             torch.autocast(self._device.type, torch.bfloat16, self._trial.align.bfloat16),
         ):
-            messages = {site: self._messages(site, steering) for site in own}
+            messages = {site: self._messages(site, steering, present) for site in own}
             if new := [member for member in own.values() if member.wants_average]:
                 self._replica.load((block, block.base) for block in self._blocks)
             for member in new:
@@ -110,11 +111,11 @@ class Worker:
         self._replica.load((block, exact[block.number]) for block in self._blocks)
         return {name: values.to("cpu", copy=True) for name, values in tensors_of(self._model).items()}
 
-    def _messages(self, site: int, steering: Steering) -> list[bytes]:
+    def _messages(self, site: int, steering: Steering, present: Present) -> list[bytes]:
         """A member whose gradient is unsound sits the pass out."""
         seed = int(np.random.SeedSequence([self._trial.seed, site, self._passes]).generate_state(1)[0])
         (torch.default_generator.manual_seed if self._device.type == "cpu" else torch.manual_seed)(seed)  # for dropout
-        messages = _result(self._members[site].send(steering, self._plan.rows))
+        messages = _result(self._members[site].send(steering, self._plan.rows, present=present))
         _result(self._members[site].score_view())
         return messages or [b""] * len(self._blocks)
 
