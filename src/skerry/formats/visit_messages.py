@@ -98,6 +98,7 @@ class Presence(Message, frozen=True):
     can_write: bool = False  # the result
     has_refused: bool = False  # to do so, since the weights are not finite
     has_failed: bool = False  # its trainer gave no gradient when it was last asked
+    has_stalled: bool = False  # as an owner in its last visit, it took several visits' time to fetch its states
 
 
 class Probe(Message, frozen=True, tag=52):

@@ -158,7 +158,8 @@ def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
     """Lost packets or small messages keep all downloads below the plan, so members are compared with each other too."""
     usual = min(planned_bytes_s / 2, median([each.best_bytes_s for each in able.values() if each.best_bytes_s] or [0]))
     slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < SLOW_RATE * usual]
-    return slow if 2 * len(slow) < len(able) else []
+    stalled = [site for site, each in able.items() if each.has_stalled]  # which makes those that wait for it late too
+    return next((some for some in (sorted({*slow, *stalled}), stalled) if 2 * len(some) < len(able)), [])
 
 
 def _lots(setting: Setting, means: Mapping[int, float], senders: list[int]) -> list[Lot]:

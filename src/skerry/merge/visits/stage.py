@@ -258,7 +258,9 @@ class Visits:
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
         presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
-        presence = replace(presence, has_failed=self._has_failed())
+        presence = replace(
+            presence, has_failed=self._has_failed(), has_stalled=bool(self._visit and self._visit.has_stalled)
+        )
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:

@@ -6,6 +6,7 @@ The baton goes on while gradients are still coming in, so the next owners are wa
 
 import asyncio
 import itertools
+import math
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.holding import Holding
 from skerry.merge.visits.calls import Calls, Payloads, held, until_done
+from skerry.merge.visits.course import LONGEST
 from skerry.merge.visits.dealing import owed_bytes
 from skerry.merge.visits.states import LOST_VISITS, State, States, lost_visits
 from skerry.merge.visits.views import Views
@@ -93,12 +95,19 @@ class Visit:
         self._gradients = self._trial = tasks.spawn(self._take_gradients())
         self.is_passed, self.owned = False, 0.0  # the share of the model
         self.has_failed = has_failed  # to give a gradient, when its trainer was last asked
+        self._fetched_at = dict[int, float]()  # the states of each lot that it was dealt, or infinity until then
         self._unasked = 1.0  # the share of its gradient
 
     @property
     def is_late(self) -> bool:
         """Whether most owners have stepped without this site."""
         return self._is_sender and self._unasked > 0.5
+
+    @property
+    def has_stalled(self) -> bool:
+        """Its link may crawl. No other sign shows that of a site whose downloads never end."""
+        due_at = self._began + LONGEST * self.roster.baton.course.visit_s + self._context.patience_s
+        return min(now(), max(self._fetched_at.values(), default=0)) > due_at and self._may_stand_in()
 
     def request(self, wanted: Wanted, which: Sequence[int] = (), parts: Sequence[int] = ()) -> Fetch:
         """With the lineages of those parts."""
@@ -234,7 +243,10 @@ class Visit:
         if self.is_passed or self._desk.lineages() is None or not self._can_pass_on(lot):
             return None
         fetching = self._setting.states_of(self.roster, parts, must=False)
+        dealt = [lot] * (self.roster.lots[lot].owners[0] == self._context.me)
+        self._fetched_at |= dict.fromkeys(dealt, math.inf)
         states, *_ = await asyncio.gather(fetching, *map(self._copy_best, parts))
+        self._fetched_at |= dict.fromkeys(dealt, now())
         if self.is_passed or not states or len(states) < len(parts):
             return None
         for part in parts:
