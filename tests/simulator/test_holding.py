@@ -11,7 +11,7 @@ from simulator.orders import give_order
 from simulator.plans import planned_passes
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
-from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.align.trainer_port import Totals, TrainerPort
 from tests.simulator.telling import DAY_S, run_to
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 
@@ -144,3 +144,37 @@ def test_one_broken_link_neither_holds_whole_passes_nor_keeps_its_ends_out(own_c
         assert fleet.now_s - fleet.events("aligning")[0].time_s < 4 * fleet.plan.align.expected_s
         assert min(len(fleet.events("visit", site)) for site in ends) >= fleet.annals.most_passes / 2 - 1
         heal()
+
+
+@KINDS
+def test_the_passes_wait_for_a_site_whose_disk_is_too_full_for_the_average(own_classes, whole, cells):
+    with fleet_of(whole, cells, spare_models=1) as (fleet, trouble):
+        run_to(fleet, "saved", site=1)
+        heal = trouble.fill_disk(1)
+        passes = hold(fleet)
+        fleet.run_for(400)
+        assert fleet.annals.most_passes <= passes + 1
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+@KINDS
+def test_trainers_are_told_which_classes_the_passes_go_on_without(monkeypatch, own_classes, whole, cells):
+    async def gradients(desk, *arguments, original=StandInDesk.gradients):
+        told.append(arguments[-1])
+        return await original(desk, *arguments)
+
+    async def exchange(port, offer, original=TrainerPort.exchange):
+        order = await original(port, offer)
+        told.extend([order.present] if isinstance(order, Totals) and order.wanted else [])
+        return order
+
+    told = []
+    monkeypatch.setattr(StandInDesk, "gradients", gradients)
+    monkeypatch.setattr(TrainerPort, "exchange", exchange)
+    with fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 2)
+        assert set(told) == {()}
+        trouble.crash(site := heaviest(fleet), power_loss=True)
+        run_to(fleet, "aligned")
+        assert told[-1] == ((site, 0.0),)

@@ -117,6 +117,7 @@ class Addend(Message, frozen=True, tag=20):
     lacks: dict[Count, Count] = {}  # in its count: for each slice, how many sites lack the total
     untended: Count = 0  # in a roll call, how many would be ready but for a trainer that is gone or failing
     saving: Sites = ()  # that have become short of bytes, or are so no longer
+    fetching: Sites = ()  # that still lack the average or the hand-over
 
 
 class PollTotal(Message, frozen=True, tag=21):

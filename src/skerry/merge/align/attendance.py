@@ -250,7 +250,7 @@ class Attendance:
     def awaited(self, whole: Addend, so_far_s: float) -> frozenset[int]:
         """For whom the passes are held after this round. A root that lacks the average leaves that to the next."""
         log, part = self._log, self._part
-        lacking = log.lacking(whole.adders) | self._joining().difference(whole.adders)
+        lacking = log.lacking(whole.adders, whole.fetching) | self._joining().difference(whole.adders)
         lacking = lacking.difference(whole.leaving, whole.gone * log.end.is_roll_call)
         is_worth = part.hold_s(lacking, so_far_s, log.lit) if part.has_average else log.end.is_roll_call
         return lacking if is_worth else frozenset()
@@ -311,6 +311,7 @@ class Attendance:
             slow=me if (me[0] in end.slow_links) != self._is_slow() else (),
             saving=me if (me[0] in end.saving) != self._is_saving() else (),
             links=self._changed_links(),
+            fetching=me if self.is_fetching else (),
         )
 
     def _changed_links(self) -> tuple[Link, ...]:
@@ -354,7 +355,9 @@ class Attendance:
         return self._has_slow_link() and self._is_worth_the_wait()
 
     def _has_slow_link(self) -> bool:
-        return (self.fetched_slowly and not self._log.end.is_churning) or self._context.peers.is_own_link_slow()
+        """A slow fetch may have met an outage, so it does not count against a site that passes would be held for."""
+        was_slow = self.fetched_slowly and not (self._log.end.is_churning or self._part.hold_s([self._context.me]))
+        return was_slow or self._context.peers.is_own_link_slow()
 
     def _is_slow(self) -> bool:
         is_fetching = self.is_fetching and not self._log.end.is_roll_call

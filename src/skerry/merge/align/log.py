@@ -130,14 +130,17 @@ class Log:
         missed = (position.absent - position.spent) & self.lit
         return missed if len(missed) > max(1, MANY_SHARE * len(self.lit)) else frozenset()
 
-    def lacking(self, adders: Collection[int]) -> frozenset[int]:
-        """The sites that the passes may be held for, if the next round has these adders."""
+    def lacking(self, adders: Collection[int], fetching: Collection[int]) -> frozenset[int]:
+        """The sites that the passes may be held for, if the next round has these adders.
+
+        A slow site's gradients gather for a later pass, but one that is still `fetching` the weights takes none.
+        """
         end = self.end
         if end.is_roll_call:
             return end.awaited.difference(adders, end.spent)
         count = (LAST_PASSES if end.is_churning else MISSED_PASSES) - 1
         unheard = self.lit.difference(adders, *end.lately[-count:]) if len(end.lately) >= count else frozenset()
-        return unheard.difference(end.spent, end.excused, end.slow - end.absent)
+        return unheard.difference(end.spent, end.excused, end.slow.difference(end.absent, fetching))
 
     async def open(self) -> None:
         while (entry := await self._entry(len(self))) is not None:

@@ -297,6 +297,7 @@ class Rounds:
             back=tuple(sorted(self._returning.union(*(each.back for each in addends)))),
             slow=sum((each.slow for each in addends), ()),
             saving=sum((each.saving for each in addends), ()),
+            fetching=sum((each.fetching for each in addends), ()),
             coming=sum(each.coming for each in addends),
             results=_tallied([result for each in addends for result in each.results]),
             affords=min((each.affords for each in addends if each.affords is not None), default=None),
