@@ -99,3 +99,9 @@ def test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points(mon
     with_all = run(settings)["accuracy"]
     monkeypatch.setattr(members.Members, "_alive", present)
     assert run(settings)["accuracy"] > with_all - 2
+
+
+def test_sketched_passes_keep_most_of_what_two_sites_of_five_taught_before_they_left(tmp_path):
+    """Passes that unlearn it are refused, so the average ships, which scores 69. With all sites the fleet has 85."""
+    settings = trial(FOLDER / "clusters.py", 100, 64, sites=5, seed=1, steps=256, cache=str(tmp_path))
+    assert run(replace(settings, whole=WholePasses(away=0.4, away_from=0.5, away_until=1)))["accuracy"] > 76

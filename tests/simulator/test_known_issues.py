@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulator import healing, visit_faults, weather
+from simulator import healing, weather
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
@@ -88,16 +88,6 @@ def test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes():
     assert not weather.run_seed(33001006, whole=True)[0].broken
 
 
-@known("it is dealt parts again before it counts as slow")
-def test_an_owner_whose_link_crawls_does_not_make_the_run_late():
-    assert not visit_faults.run_lasting(33002309)[0].broken
-
-
 @known("the next owners give up on holders whose cell cannot record their bytes")
 def test_full_disks_at_half_of_a_cell_lose_no_steps():
     assert not healing.run_seed(32002910, whole=True)[0].broken
-
-
-@known("the time of its fetch includes the outage")
-def test_a_short_outage_in_a_handover_does_not_make_the_sites_link_slow():
-    assert not healing.run_seed(31001625)[0].broken

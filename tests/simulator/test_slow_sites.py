@@ -1,7 +1,8 @@
-"""Sketched passes go on without a slow link only while it is slow."""
+"""Passes go on without a slow link only while it is slow."""
 
 import pytest
 
+from simulator import healing, visit_faults
 from simulator.plans import planned_passes
 from simulator.stand_ins import weight_of
 from tests.simulator.telling import run_to
@@ -18,3 +19,11 @@ def test_a_fault_that_ended_in_the_commit_costs_a_site_no_passes(fault):
         heal()
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1
         assert fleet.annals.passes_of(site) >= planned_passes(fleet.plan) - 2
+
+
+def test_a_short_outage_in_a_handover_does_not_make_the_sites_link_slow():
+    assert not healing.run_seed(31001625)[0].broken
+
+
+def test_an_owner_whose_link_crawls_does_not_make_the_run_late():
+    assert not visit_faults.run_lasting(33002309)[0].broken

@@ -92,6 +92,11 @@ def test_sites_that_return_after_the_wait_with_a_quarter_of_the_passes_left_cost
     assert found["accuracy"] > figures()["accuracy"] - 2 and not found["retreats"]
 
 
+def test_classes_that_were_learned_last_until_their_sites_return_for_the_last_passes(figures):
+    found = figures(away(2, 0.5, 0.95))
+    assert found["accuracy"] > figures()["accuracy"] - 2 and not found["retreats"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="away until the deadline, they are taken for dead")
 def test_sites_that_return_only_for_the_last_passes_cost_under_two_points(figures):
     assert figures(away(2, 0.1, 0.95))["accuracy"] > figures()["accuracy"] - 2
