@@ -11,8 +11,10 @@ from simulator.orders import give_order
 from simulator.plans import planned_passes
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
+from skerry.formats.traces import Meeting
 from skerry.merge.align.trainer_port import Totals, TrainerPort
-from tests.simulator.telling import DAY_S, run_to
+from skerry.merge.learner import Gossiped
+from tests.simulator.telling import DAY_S, contributors, run_to
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 
 HELD = "absent sites, before the passes go on"
@@ -178,3 +180,24 @@ def test_trainers_are_told_which_classes_the_passes_go_on_without(monkeypatch, o
         trouble.crash(site := heaviest(fleet), power_loss=True)
         run_to(fleet, "aligned")
         assert told[-1] == ((site, 0.0),)
+
+
+@KINDS
+@pytest.mark.parametrize("returns", [True, False])
+def test_spare_time_goes_to_an_excluded_site_with_a_class_of_its_own(monkeypatch, own_classes, whole, cells, returns):
+    async def gossiped(learner, share):
+        return Gossiped({1: Meeting(weight_of(1), 1, encode_shares(np.eye(16)[1]))})
+
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
+    with fleet_of(whole, cells, spare_models=1) as (fleet, trouble):
+        fleet.run_for(fleet.plan.cutoff_s - 10)
+        heal = trouble.go_offline(1)
+        passes = hold(fleet)
+        fleet.run_for(200)
+        assert fleet.annals.most_passes <= passes + 1
+        if returns:
+            heal()
+        run_to(fleet, "aligned")
+        assert fleet.now_s < fleet.plan.duration_s and (fleet.annals.passes_of(1) > 3) == returns
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1 and 1 not in contributors(fleet)

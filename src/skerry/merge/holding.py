@@ -18,6 +18,7 @@ from skerry.formats.manifest import Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
 from skerry.formats.tally import Floats
+from skerry.formats.traces import Meeting
 from skerry.waiting import now
 
 HELD = "absent sites, before the passes go on"
@@ -37,8 +38,37 @@ def spare_s(room_s: float, needed_s: float, held_s: float) -> float:
     return (room_s + held_s) / MARGIN - needed_s - held_s
 
 
+def _rows(count: int, classes: bytes) -> Floats:
+    return count * decode_shares(classes, MOST_EXACT)
+
+
+class _Classes:
+    def __init__(self, rows: dict[int, Floats]) -> None:
+        """Of each class, by site."""
+        self.rows, self._all_rows = rows, sum(rows.values(), np.zeros(MOST_EXACT))
+
+    def shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
+        """Of all classes and of all rows: the classes of which these sites have more than that share."""
+        if not sites or not (own := self._held_by(sites) > least_share).any():
+            return 0.0, 0.0
+        rows = self._all_rows
+        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / rows.sum())
+
+    def left_without(self, sites: Collection[int]) -> Present:
+        held = self._held_by(sites)
+        return tuple((int(each), round(1 - float(held[each]), 6)) for each in np.flatnonzero(held > OWN_SHARE))
+
+    def _held_by(self, sites: Collection[int]) -> Floats:
+        rows = sum(self.rows[site] for site in sites if site in self.rows)
+        return rows / np.where(self._all_rows, self._all_rows, 1)
+
+
 class Stakes:
-    """What each site has put into the average: its weight, and its mix of classes if that is known."""
+    """What each site has put into the average: its weight, and its mix of classes if that is known.
+
+    An excluded site's classes have got there by gossip, so those that `met` it know them. It has had one wait, and gets
+    only spare time.
+    """
 
     def __init__(
         self,
@@ -46,8 +76,9 @@ class Stakes:
         weights: Mapping[int, int],
         classes: Mapping[int, bytes],
         excused: Collection[int] = (),
+        met: Collection[tuple[int, Meeting]] = (),
     ) -> None:
-        self._weights, self._classes, self._excused = weights, classes, excused
+        self._weights, self._classes, self._excused, self._met = weights, classes, excused, met
         self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
 
     def wait_s(
@@ -55,7 +86,7 @@ class Stakes:
     ) -> float:
         """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
         away = [site for site in away if site not in self._excused]
-        classes, rows = self._shares(away, SOLE_SHARE)
+        classes, rows = self._recorded.shares(away, SOLE_SHARE)
         is_vital = rows > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights)
         if is_vital or classes > OWN_CLASSES:
             return max(0.0, self.least_s - held_s, left_s if is_vital else spare_s)
@@ -64,36 +95,27 @@ class Stakes:
         return max(0.0, spare_s) if is_much or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
-        return max(self._shares(sites, OWN_SHARE)) > OWN_CLASSES
+        return max(self._known.shares(sites, OWN_SHARE)) > OWN_CLASSES
 
     def own_share(self, sites: Collection[int]) -> float:
-        """Of all classes, unless they are too few to matter."""
-        return self._shares(sites, OWN_SHARE)[0] * self.has_own_classes(sites)
+        """Of all classes, unless they are too few to matter. It is the same at every site."""
+        shares = self._recorded.shares(sites, OWN_SHARE)
+        return shares[0] * (max(shares) > OWN_CLASSES)
 
     def present(self, away: Collection[int]) -> Present:
-        if not self.has_own_classes(away):
-            return ()
-        absent, rows = sum(self._rows[site] for site in away if site in self._rows), self._all_rows
-        left = 1 - absent / np.where(rows, rows, 1)
-        return tuple((int(each), round(float(left[each]), 6)) for each in np.flatnonzero(left < 1 - OWN_SHARE))
-
-    def _shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
-        """Of all classes and of all rows: the classes of which these sites have more than that share."""
-        if not (lines := [self._rows[site] for site in sites if site in self._rows]) or not self._all_rows.any():
-            return 0.0, 0.0
-        own = sum(lines) > least_share * (rows := self._all_rows)
-        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / rows.sum())
+        return self._known.left_without(away) if self.has_own_classes(away) else ()
 
     def _weight(self, sites: Iterable[int]) -> int:
         return sum(self._weights.get(site, 0) for site in sites)
 
     @cached_property
-    def _rows(self) -> dict[int, Floats]:
-        return {s: self._weights[s] * decode_shares(each, MOST_EXACT) for s, each in self._classes.items() if each}
+    def _recorded(self) -> _Classes:
+        return _Classes({site: _rows(self._weights[site], each) for site, each in self._classes.items() if each})
 
     @cached_property
-    def _all_rows(self) -> Floats:
-        return np.asarray(sum(self._rows.values()))
+    def _known(self) -> _Classes:
+        met = {site: _rows(each.rows, each.classes) for site, each in self._met if each.classes}
+        return _Classes(self._recorded.rows | met)
 
 
 class Holding:
@@ -104,9 +126,10 @@ class Holding:
         self.stakes = Stakes(schedule, {}, {})  # until the site has the average
         self.changed = clock.moved  # also at any order
 
-    def begin(self, records: Collection[Record]) -> None:
+    def begin(self, records: Collection[Record], met: Collection[tuple[int, Meeting]]) -> None:
         weights, classes = {each.site: each.weight for each in records}, {each.site: each.classes for each in records}
-        self.stakes, self._began_at = Stakes(self._schedule, weights, classes, self._context.excuses.sites), now()
+        self.stakes = Stakes(self._schedule, weights, classes, self._context.excuses.sites, met)
+        self._began_at = now()
 
     def left_s(self) -> float:
         """Until the seal must begin its own wait for the absent. An order that met no wait asks to end now."""

@@ -77,7 +77,7 @@ class Align:
         clock: RunClock,
     ) -> None:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
-        self._plan, self._cells = schedule.sums, len(context.topology.cells)
+        self._plan, self._cells, self._learner = schedule.sums, len(context.topology.cells), trainer
         self._cell = context.topology.cell_of(context.me)
         self._holding = holding = Holding(context, schedule, clock)
         self._part = Part(context, schedule, clock.is_overdue, holding, self._spare_s)
@@ -121,8 +121,11 @@ class Align:
             baton = self.batons.current if self._has_ended else await self._leave()
 
         self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
-        self._holding.begin([each for each in decisions if isinstance(each, Record)])
-        self._part.begin({each.site for each in decisions if not isinstance(each, Record)})
+        excluded = {each.site for each in decisions if not isinstance(each, Record)}
+        met = (await self._learner.gossiped(1.0)).met.items() if excluded else ()
+        records = [each for each in decisions if isinstance(each, Record)]
+        self._holding.begin(records, [(site, each) for site, each in met if site in excluded])
+        self._part.begin(excluded)
         self._join()
         try:
             await race(end(), until(lambda: self._has_given_up, self._changed))
