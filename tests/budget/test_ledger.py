@@ -152,3 +152,10 @@ def test_looks_do_not_use_up_the_observers_first_download_and_it_gets_only_one(s
     ledger.charge(plan.seal_bytes // 2, Purpose.OBSERVER)
     ledger.begin_download()
     assert not ledger.affords(plan.seal_bytes // 2 + 1, Purpose.OBSERVER, bulk=True)
+
+
+@pytest.mark.parametrize(("spent", "is_short"), [(60_000, False), (85_000, True)])
+def test_a_site_that_restarts_in_the_passes_does_not_count_its_commit_twice(spent, is_short):
+    ledger = Ledger(replace(PLAN, align_bytes=30_000), BUDGET)
+    ledger.open(spent, {Purpose.STORE: 50_000, Purpose.PASSES: spent - 50_000})
+    assert ledger.is_short == is_short

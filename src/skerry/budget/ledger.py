@@ -148,8 +148,12 @@ class Ledger:
 
     @property
     def is_short(self) -> bool:
-        """Whether half of aligning's bytes are gone, or all that is not the commit's."""
-        return self.align_room < self._plan.align_bytes // 2
+        """Whether half of aligning's bytes are gone, or all that is not the commit's.
+
+        A site that starts does not know its stage yet, but bytes for passes show that the commit is paid for.
+        """
+        freed_bytes = self._plan.merge_bytes if self._earlier[Purpose.PASSES] and not self._aligning else 0
+        return self.align_room + freed_bytes < self._plan.align_bytes // 2
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
