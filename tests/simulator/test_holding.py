@@ -201,3 +201,15 @@ def test_spare_time_goes_to_an_excluded_site_with_a_class_of_its_own(monkeypatch
         assert fleet.now_s < fleet.plan.duration_s and (fleet.annals.passes_of(1) > 3) == returns
         heal()
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1 and 1 not in contributors(fleet)
+
+
+def test_the_wait_for_a_baton_that_a_power_cut_has_dropped_is_named():
+    with fleet_of(True, 2) as (fleet, trouble):
+        make_passes(fleet, 3)
+        fleet.run_for(5)
+        for start in [trouble.crash(site, power_loss=True) for site in range(8)]:
+            start()
+        fleet.run_for(90)
+        assert waits(fleet) == {"the passes to come to its cell, for the first time since it started"}
+        make_passes(fleet, 8)
+        assert not waits(fleet)

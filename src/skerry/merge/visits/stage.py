@@ -106,7 +106,7 @@ class Visits:
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = False  # in the visit before the last
-        self._moved_at = math.inf  # when its last roll call or visit began
+        self._moved_at = math.inf  # when it was ready, or its last roll call or visit began
         self._apart: set[int] = set()  # members that are down for this site, and have answered another's roll call
         self._retreats = 0  # that it has logged
         self._result: Result | None = None
@@ -116,6 +116,7 @@ class Visits:
         """Call once the average is on disk. It returns only in the cell that ends the visits."""
         await self._views.open()
         self._setting.sizes.extend(await self._desk.open())
+        self._moved_at = min(self._moved_at, now())
         saving = self._setting.states.keep_saving(), self._views.keep_saving(), self.ring.keep_saving()
         for chore in *saving, self.ring.watch(self._is_working), self._wake_when_able():
             self._tasks.spawn(chore)
@@ -167,6 +168,8 @@ class Visits:
                 found.append(self._closing.waiting())
             elif self._is_working() or self._is_calling():
                 found.append(Waiting(f"pass {course.passes + 1}", context.names(self._calls.awaited())))
+            elif self.ring.baton.number and not self._visit:  # the baton may have been dropped in a power cut
+                found.append(Waiting("the passes to come to its cell, for the first time since it started", ()))
         return list(filter(None, found))
 
     async def answer(self, peer: int, request: VisitRequest) -> object:
