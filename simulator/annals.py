@@ -40,12 +40,15 @@ class Annals:
         self.corrections: dict[str, list[PartState]] = {}
         self.steerings = 0
         self.most_passes = 0  # of either kind, in any weights
-        self.turnout: dict[int, int] = {}  # a bit for each site that was in the pass of that number
+        self.turnout: dict[int, int] = {}  # a bit for each site that was in the sketched pass of that number
+        self._step_turnout: dict[tuple[int, int], int] = {}  # likewise, by visit and part
         self.was_judged = False  # the seal has asked some site to score a correction
         self._views = {(part, Lineage()): View(Lineage(), part) for part in range(len(sizes))}
 
-    def passes_of(self, site: int) -> int:
-        return sum(sites >> site & 1 for sites in self.turnout.values())
+    def passes_of(self, site: int) -> float:
+        """A whole pass counts by the share of the model whose step the site was in."""
+        stepped = sum(self.sizes[part] for (_, part), sites in self._step_turnout.items() if sites >> site & 1)
+        return sum(sites >> site & 1 for sites in self.turnout.values()) + (stepped and stepped / sum(self.sizes))
 
     def view(self, part: int, lineage: Lineage) -> View:
         return self._views[part, lineage]
@@ -59,7 +62,7 @@ class Annals:
         """`taken_at` has the state that each member's view had followed."""
         old = self.states[state]
         assert steering.serial != old.steering.serial, "a part took two steps in one visit"
-        self.turnout[steering.visits] = sum(1 << site for site in taken_at)
+        self._step_turnout[steering.visits, old.part] = sum(1 << site for site in taken_at)
         behind = [abs(old.steps - self.states[each].steps) for each in taken_at.values() if each != state]
         return self._add(
             old._replace(

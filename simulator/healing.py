@@ -53,7 +53,7 @@ def draw_setting(random: Random, *, whole: bool) -> Setting:
 
 
 class HealingFault(Storm):
-    def __init__(self, fleet: Fleet, random: Random, at_s: float, twin_passes: int, turnout: list[int]) -> None:
+    def __init__(self, fleet: Fleet, random: Random, at_s: float, twin_passes: int, turnout: list[float]) -> None:
         super().__init__(fleet, random)
         self._passes, everyone = twin_passes, range(len(fleet.machines))
         cell, name, lasts_s = random.choice(fleet.plan.cells), random.choice(list(FAULTS)), random.choice(LASTS_S)
@@ -74,7 +74,7 @@ class HealingFault(Storm):
         for site, twins in enumerate(self._turnout):
             is_heavy = weight_of(site) > MUCH_WEIGHT * sum(map(weight_of, range(len(self._turnout))))
             own, least = self._fleet.annals.passes_of(site), is_heavy * TWIN_SHARE * twins - MISSED_PASSES
-            require(own >= least, f"healing: site {site} was in {own} passes for {twins}")
+            require(own >= least, f"healing: site {site} was in {own:.3g} passes for {twins:.3g}")
 
     def _order(self, site: int) -> None:
         self._passes = min(self._passes, self._fleet.annals.most_passes)
@@ -90,7 +90,7 @@ def shipped_passes(fleet: Fleet) -> int:
 
 
 @cache
-def _twin(setting: Setting) -> tuple[float, float, int, list[int]]:
+def _twin(setting: Setting) -> tuple[float, float, int, list[float]]:
     """When its passes began, when it was sealed, how many it shipped, and how many each site was in."""
     with simulate(setting.plan(), 0, parts=PARTS) as twin:
         twin.network.whole_gossip = True

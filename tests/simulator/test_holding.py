@@ -213,3 +213,16 @@ def test_the_wait_for_a_baton_that_a_power_cut_has_dropped_is_named():
         assert waits(fleet) == {"the passes to come to its cell, for the first time since it started"}
         make_passes(fleet, 8)
         assert not waits(fleet)
+
+
+@pytest.mark.parametrize("fault", ["full disk", 0.2, 0.03])
+def test_whole_passes_step_with_a_slow_member_that_has_a_class_of_its_own(own_classes, fault):
+    with fleet_of(True, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        site = fleet.plan.cells[0][1]
+        trouble.slow_arithmetic(site, 1.5)
+        heal = trouble.fill_disk(site) if fault == "full disk" else trouble.slow_down(site, fault)
+        run_to(fleet, "aligned")
+        assert fleet.annals.most_passes >= planned_passes(fleet.plan) - 1
+        assert fleet.annals.passes_of(site) >= fleet.annals.most_passes / 2 - 3
+        heal()

@@ -76,6 +76,7 @@ class Roster(Message, frozen=True, tag=50):
     views: tuple[tuple[Lineage, Sites], ...] = ()  # of each part: the one to go on from, and some members that have it
     writers: Count = 0  # in the last visit, so many of the line's first can write the result
     sizes: tuple[tuple[Count, float], ...] = ()  # of the gradients of poor senders, against the usual
+    awaited: Sites = ()  # senders that have lagged and have classes of their own, without which no owner steps
 
 
 class RollCall(Message, frozen=True, tag=51):
@@ -98,7 +99,8 @@ class Presence(Message, frozen=True):
     can_write: bool = False  # the result
     has_refused: bool = False  # to do so, since the weights are not finite
     has_failed: bool = False  # its trainer gave no gradient when it was last asked
-    has_stalled: bool = False  # as an owner in its last visit, it took several visits' time to fetch its states
+    cannot_own: bool = False  # its disk fails, or its last states took several visits' time to fetch
+    has_lagged: bool = False  # most owners have stepped without it, in any visit since it started
 
 
 class Probe(Message, frozen=True, tag=52):

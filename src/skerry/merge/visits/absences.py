@@ -11,6 +11,8 @@ from skerry.formats.visits import VisitPlan
 from skerry.merge.holding import Stakes, spare_s
 from skerry.merge.visits import course as rules
 
+LAGGING = 1.5  # usual visits
+
 
 def noted(course: Course, members: Iterable[int], ready: Iterable[int]) -> Course:
     """Of these members, only those that are `ready` can give a gradient."""
@@ -48,6 +50,17 @@ def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, endin
     return stakes.wait_s(
         awaited(stakes, course), left_s, spare_s(room_s, visits * visit_s, course.held_s), course.held_s
     )
+
+
+def without(course: Course, site: int) -> Course:
+    """As if it alone had missed a visit."""
+    return replace(course, missed=bitmap([site]), away=b"", excused=b"")
+
+
+def lagged(course: Course, took_s: float) -> tuple[Course, float]:
+    """A visit that has clearly waited for a slow member was held for it. Also returns the rest of its time."""
+    held_s = took_s - course.visit_s if took_s > LAGGING * course.visit_s else 0.0
+    return replace(course, held_s=course.held_s + held_s), took_s - held_s
 
 
 def held(stakes: Stakes, course: Course, took_s: float) -> Course:

@@ -102,6 +102,9 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
     declining = (site for site, each in able.items() if each.can_write)  # its trainer works, and will give no gradient
     failing = {site for site, each in able.items() if each.has_failed}  # so it missed the last visit, but may try again
+    lagging = [site for site in readings if able[site].has_lagged and setting.holding.stakes.has_own_classes([site])]
+    awaited = tuple(site for site in lagging if setting.hold_s(absences.without(course, site)))
+    failing |= {site for site in lagging if able[site].is_slow and site not in awaited}
     course = absences.noted(absences.noted(course, failing, ()), context.members, {*readings, *declining} - failing)
     laps = course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
@@ -122,7 +125,8 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
     shortened = tuple((site, size) for site, size in sizes.items() if 0 < size < 1)
-    return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views, sizes=shortened)
+    roster = Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views, sizes=shortened)
+    return replace(roster, awaited=tuple(site for site in awaited if site in senders))
 
 
 def _gradient_size(setting: Setting, site: int, spare_bytes: int, visits: float) -> float:
@@ -158,8 +162,8 @@ def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
     """Lost packets or small messages keep all downloads below the plan, so members are compared with each other too."""
     usual = min(planned_bytes_s / 2, median([each.best_bytes_s for each in able.values() if each.best_bytes_s] or [0]))
     slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < SLOW_RATE * usual]
-    stalled = [site for site, each in able.items() if each.has_stalled]  # which makes those that wait for it late too
-    return next((some for some in (sorted({*slow, *stalled}), stalled) if 2 * len(some) < len(able)), [])
+    unable = [site for site, each in able.items() if each.cannot_own]  # those that waited for one may seem slow too
+    return next((some for some in (sorted({*slow, *unable}), unable) if 2 * len(some) < len(able)), [])
 
 
 def _lots(setting: Setting, means: Mapping[int, float], senders: list[int]) -> list[Lot]:

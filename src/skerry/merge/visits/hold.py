@@ -15,7 +15,7 @@ ASKING_GROWTH, ASKING_PATIENCES = 1.4, 3
 class Hold:
     def __init__(self, setting: Setting, ring: Ring, tasks: Background) -> None:
         self._context, self._plan, self._calls = setting.context, setting.plan, setting.calls
-        self._holding, self._ring, self._tasks, self._ending_s = setting.holding, ring, tasks, setting.ending_s
+        self._holding, self._ring, self._tasks, self._hold_s = setting.holding, ring, tasks, setting.hold_s
 
     def waiting(self, course: Course) -> Waiting | None:
         return self._holding.waiting(absences.awaited(self._holding.stakes, course)) if self._wait_s(course) else None
@@ -63,8 +63,7 @@ class Hold:
         return absences.held(stakes, course, now() - began)
 
     def _wait_s(self, course: Course, so_far_s: float = 0) -> float:
-        course = replace(course, held_s=course.held_s + so_far_s)
-        return absences.wait_s(self._plan, self._holding.stakes, course, self._holding.left_s(), self._ending_s)
+        return self._hold_s(replace(course, held_s=course.held_s + so_far_s))
 
     async def _until_ready(self, site: int) -> None:
         peers = self._context.peers

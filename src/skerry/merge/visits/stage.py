@@ -39,7 +39,7 @@ from skerry.merge.desk import Desk, Told
 from skerry.merge.holding import Holding
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.visits import caller, states, views
+from skerry.merge.visits import absences, caller, states, views
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing, Writer, take_copy
@@ -105,7 +105,7 @@ class Visits:
         self._spared: tuple[int, int] | None = None  # the last visit's number, and the bytes that were left before it
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
-        self._was_late = False  # in the visit before the last
+        self._was_late = self._has_lagged = False  # in the visit before the last, and in any
         self._moved_at = math.inf  # when it was ready, or its last roll call or visit began
         self._apart: set[int] = set()  # members that are down for this site, and have answered another's roll call
         self._retreats = 0  # that it has logged
@@ -258,12 +258,12 @@ class Visits:
         self._was_awaited &= reading is None
         is_coming = reading is None and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
-        is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
+        is_slow |= self._is_stalled(self._plan.visit_bytes)
+        self._has_lagged |= is_slow or bool(self._visit and self._visit.is_late)
+        cannot_own = bool(self._store.failure or (self._visit and self._visit.has_stalled))
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
         presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
-        presence = replace(
-            presence, has_failed=self._has_failed(), has_stalled=bool(self._visit and self._visit.has_stalled)
-        )
+        presence = replace(presence, has_failed=self._has_failed(), cannot_own=cannot_own, has_lagged=self._has_lagged)
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
@@ -333,7 +333,8 @@ class Visits:
             before, steps = map(self._mean_steps, (baton.holders, holders))
             course = rules.idled(baton.course)
             if roster.lots:
-                course = await self._hold.run(rules.ended(baton.course, took_s, steps, has_stepped=steps != before))
+                course, took_s = absences.lagged(baton.course, took_s) if roster.awaited else (baton.course, took_s)
+                course = await self._hold.run(rules.ended(course, took_s, steps, has_stepped=steps != before))
             await self.ring.rest(course, partial(self._has_news_for, course))
             await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()

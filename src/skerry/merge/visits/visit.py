@@ -18,10 +18,11 @@ from msgspec.structs import replace
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
 from skerry.formats.align import marked
-from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
+from skerry.formats.visit_messages import Course, Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.holding import Holding
+from skerry.merge.visits import absences
 from skerry.merge.visits.calls import Calls, Payloads, held, until_done
 from skerry.merge.visits.course import LONGEST
 from skerry.merge.visits.dealing import owed_bytes
@@ -54,6 +55,10 @@ class Setting:
         plan = self.context.plan
         assert plan.align
         return plan.align.expected_s - plan.align.passes(len(plan.cells)) * self.plan.visit_s
+
+    def hold_s(self, course: Course) -> float:
+        """For how much longer the passes would wait for those that have missed them."""
+        return absences.wait_s(self.plan, self.holding.stakes, course, self.holding.left_s(), self.ending_s)
 
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
@@ -300,6 +305,7 @@ class Visit:
                 self._near[lot].set_result((msgspec.msgpack.encode(steps),))
 
         async def tell_early() -> None:
+            await until_done({tasks[site]: 1 for site in roster.awaited}, 1)
             await until_done(weights, NEAR_GRADIENTS)
             if so_far():
                 tell()
