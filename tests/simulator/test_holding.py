@@ -13,6 +13,7 @@ from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.traces import Meeting
 from skerry.merge.align.trainer_port import Totals, TrainerPort
+from skerry.merge.holding import PACED
 from skerry.merge.learner import Gossiped
 from tests.simulator.telling import DAY_S, contributors, run_to
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
@@ -225,4 +226,18 @@ def test_whole_passes_step_with_a_slow_member_that_has_a_class_of_its_own(own_cl
         run_to(fleet, "aligned")
         assert fleet.annals.most_passes >= planned_passes(fleet.plan) - 1
         assert fleet.annals.passes_of(site) >= fleet.annals.most_passes / 2 - 3
+        heal()
+
+
+def test_a_slow_member_that_sets_the_pace_of_whole_passes_is_named_and_can_be_excused(own_classes):
+    with fleet_of(True, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        heal = trouble.slow_down(site := fleet.plan.cells[0][1], 0.1)
+        while PACED not in waits(fleet):
+            fleet.run_for(5)
+            assert not fleet.events("aligned")
+        give_order(fleet, 0, fleet.cutoff_s, excused=(site,))
+        began_s = fleet.now_s
+        run_to(fleet, "aligned")
+        assert fleet.now_s - began_s < 2 * fleet.plan.align.expected_s and fleet.annals.passes_of(site) < 5
         heal()

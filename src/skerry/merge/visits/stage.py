@@ -36,7 +36,7 @@ from skerry.formats.visit_messages import (
 from skerry.formats.visits import VisitPlan, last_cells
 from skerry.merge.chunks import Chunks
 from skerry.merge.desk import Desk, Told
-from skerry.merge.holding import Holding
+from skerry.merge.holding import PACED, Holding
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import absences, caller, states, views
@@ -157,6 +157,9 @@ class Visits:
         context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
         if (awaited := self._desk.awaited()) is not None:
             found.append(Waiting(awaited, context.names([context.me])))
+        if self._visit and self._is_working() and now() - self._moved_at > absences.LAGGING * course.visit_s:
+            paced = [site for site in self._visit.roster.awaited if site in self._calls.awaited()]
+            found.append(Waiting(PACED, context.names(paced)) if paced else None)
         if rules.idle_laps(course) and not self._is_closing:
             what = "write the result of" if course.closings or course.is_ordered else "go on with"
             unable = context.names([context.me] * (not self._writer.is_able))
@@ -226,6 +229,10 @@ class Visits:
     def _has_failed(self) -> bool:
         return self._is_ready() and self._visit is not None and self._visit.has_failed
 
+    def _may_still_lag(self) -> bool:
+        """A visit that has waited for the site cannot show that it is in time."""
+        return self._visit is not None and (self._visit.is_late or self._context.me in self._visit.roster.awaited)
+
     def _is_working(self) -> bool:
         return self._passing is not None and not self._passing.done()
 
@@ -290,7 +297,7 @@ class Visits:
             return
         self.ring.hear(baton)
         self._calls.begin(baton.course)
-        if context.me not in marked(baton.course.missed):
+        if context.me not in marked(baton.course.missed) and not self._may_still_lag():
             context.excuses.withdraw(context.me)
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
