@@ -237,7 +237,18 @@ def test_a_slow_member_that_sets_the_pace_of_whole_passes_is_named_and_can_be_ex
             fleet.run_for(5)
             assert not fleet.events("aligned")
         give_order(fleet, 0, fleet.cutoff_s, excused=(site,))
-        began_s = fleet.now_s
+        began_s, passes = fleet.now_s, fleet.annals.passes_of(site)
         run_to(fleet, "aligned")
-        assert fleet.now_s - began_s < 2 * fleet.plan.align.expected_s and fleet.annals.passes_of(site) < 5
+        assert fleet.now_s - began_s < 2 * fleet.plan.align.expected_s and fleet.annals.passes_of(site) <= passes + 1
         heal()
+
+
+def test_whole_passes_wait_for_a_site_that_reaches_only_one_mate(own_classes):
+    with fleet_of(True, 2, spare_models=1) as (fleet, trouble):
+        make_passes(fleet, 2)
+        site, _, *others = fleet.plan.cells[0]
+        heal = trouble.isolate([site], others)
+        fleet.run_for(400)
+        assert HELD in waits(fleet) and fleet.annals.most_passes <= 7
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1

@@ -98,8 +98,10 @@ class Presence(Message, frozen=True):
     best_bytes_s: Count = 0  # the rate of its quickest download lately, if it has had any
     can_write: bool = False  # the result
     has_refused: bool = False  # to do so, since the weights are not finite
-    has_failed: bool = False  # its trainer gave no gradient when it was last asked
-    cannot_own: bool = False  # its disk fails, or its last states took several visits' time to fetch
+    has_failed: bool = False  # its trainer gave no gradient when it was last asked, or most members are out of reach
+    cannot_own: bool = (
+        False  # for that lack, a failing disk, or since its last states took several visits' time to fetch
+    )
     has_lagged: bool = False  # most owners have stepped without it, in any visit since it started
 
 
@@ -139,7 +141,7 @@ class Wanted(IntEnum):
     STEPPED = 10  # nothing, once the peer's steps of these parts are over
     VIEWS_STEPS = 11  # the steps that are in the peer's views of these parts
     STATE_OF_VIEW = 12  # those views, as states
-    READY = 13  # nothing, if the peer's trainer is at work, and its batches no longer fail
+    READY = 13  # nothing, if the peer's trainer is at work, its batches no longer fail, and it has a quorum
     OTHER_READY = 14  # the same of that site, for an asker that cannot reach it
 
 

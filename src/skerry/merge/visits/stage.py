@@ -267,10 +267,12 @@ class Visits:
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         is_slow |= self._is_stalled(self._plan.visit_bytes)
         self._has_lagged |= is_slow or bool(self._visit and self._visit.is_late)
-        cannot_own = bool(self._store.failure or (self._visit and self._visit.has_stalled))
+        is_apart = not context.reaches_quorum()
+        cannot_own = bool(is_apart or self._store.failure or (self._visit and self._visit.has_stalled))
         presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
         presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
-        presence = replace(presence, has_failed=self._has_failed(), cannot_own=cannot_own, has_lagged=self._has_lagged)
+        presence = replace(presence, has_failed=is_apart or self._has_failed(), cannot_own=cannot_own)
+        presence = replace(presence, has_lagged=self._has_lagged)
         return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
@@ -367,7 +369,8 @@ class Visits:
         if request.wanted is Wanted.READY:
             if self._visit and self._has_failed():
                 await self._visit.try_again()
-            return Fetched(() if (self._is_ready() or self._writer.is_able) and not self._has_failed() else None)
+            is_able = (self._is_ready() or self._writer.is_able) and not self._has_failed()
+            return Fetched(() if is_able and await self._calls.reaches_quorum() else None)
         if request.wanted is Wanted.OTHER_READY:
             site = next(filter(self._context.members.__contains__, request.which), None)
             return Fetched(() if site is not None and await self._hold.is_ready(site) else None)
