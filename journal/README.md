@@ -670,3 +670,9 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [With `steps`, the `Trainer`'s warm-up filled the run](bug-trainers-warm-up-fills-the-run.md)
 - [A loop's stream with time first aligned on an eighth of its rows](bug-time-first-sample.md)
 - [A site that froze its body ahead of its peers was unlearned](bug-late-freeze.md)
+- [Passes that went on without a site unlearned its classes](bug-passes-unlearn-the-absent.md)
+- [A site that was cut off over the cutoff got no wait for its classes](bug-excluded-site-gets-no-wait.md)
+- [A site that counted as slow was in no pass, and was not waited for](bug-slow-sites-pass-for-present.md)
+- [An owner whose link crawled was dealt parts again](bug-crawling-owner.md)
+- [Sites that restarted in the passes fell silent with over half of their budget left](bug-restarts-in-passes-count-the-commit-twice.md)
+- [After a power cut, whole passes stood still and named no wait](bug-unnamed-wait-after-a-power-cut.md)

@@ -26,8 +26,8 @@ A few heavy sites are not waited for at all, since the wait counts members. Coun
 | Try | Result |
 | --- | --- |
 | A part of the correction, since the average holds what the absent know | 89.9 at half, and 90.5 at three quarters |
-| Taking the absent rows' share of each class out of the loss (`experiments/seal/present.py`) | In the learning simulator, 0.9 and 0.1 points on the audit's task. On `clusters` with two of five away, the last model went from 60.9 to 73.4 and from 60.0 to 71.5, beside averages of 69.2 and 70.2 |
+| Taking the absent rows' share of each class out of the loss | In the learning simulator, 0.9 and 0.1 points on the audit's task. On `clusters` with two of five away, the last model went from 60.9 to 73.4 and from 60.0 to 71.5, beside averages of 69.2 and 70.2 |
 
-Neither reaches the twin. The second is worth building for sites with classes of their own, and is not built.
+Neither reaches the twin. The second was [built later](bug-passes-unlearn-the-absent.md).
 
 **Test.** `test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 python -m experiments.whole.absent_classes "task=clusters.py sites=5 whole.away=0.4 whole.away_until=1 least=1,0.001"
 
-With `least=1`, the loss is the plain one. See journal/bug-late-return-meets-no-rate.md.
+With `least=1`, the loss is the plain one. See journal/bug-passes-unlearn-the-absent.md.
 """
 
 import json

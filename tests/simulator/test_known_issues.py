@@ -91,3 +91,8 @@ def test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes():
 @known("the next owners give up on holders whose cell cannot record their bytes")
 def test_full_disks_at_half_of_a_cell_lose_no_steps():
     assert not healing.run_seed(32002910, whole=True)[0].broken
+
+
+@known("a turn knows nothing of whom the last one missed")
+def test_an_absence_that_spans_two_turns_is_noticed_once():
+    assert not healing.run_seed(45000413)[0].broken

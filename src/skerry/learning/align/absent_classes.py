@@ -1,7 +1,7 @@
 """Keeps passes that go on without some sites from unlearning the classes which those have most of.
 
 The rows that are left would teach that such a class has become rare. So the share of it that is left is added to its
-output in the loss, which then has the same best model as with all rows. See journal/bug-late-return-meets-no-rate.md.
+output in the loss, which then has the same best model as with all rows. See journal/bug-passes-unlearn-the-absent.md.
 """
 
 from typing import Any
