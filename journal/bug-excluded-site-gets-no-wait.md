@@ -12,4 +12,6 @@ Not every site has met it. So it does not move the schedule back when it returns
 
 **Test.** `test_spare_time_goes_to_an_excluded_site_with_a_class_of_its_own`.
 
+Four real nodes with no time to spare, one of which was back for half of the passes, scored 94.4, and 95.2 before.
+
 **Cost.** If such a site is dead, the run uses most of its spare time, unless `finish` excuses it.

@@ -29,7 +29,7 @@ One simulated run each, by the progress at which the sites leave and return:
 | | 10% | 70% | 84.5, 83.8 | **83.3, 83.2** |
 | Sketched, on 4 real nodes that share no class; the twin has 96.5 | 40% | In the seal | 72.4 | **73.1** |
 
-REALWHOLE
+On 8 real nodes with whole passes, one site was stopped from 40% until the seal. Its classes ended at 52, where 0.11.0 left 13, and the model at 72.2 for 68.6.
 
 A floor of 0.03 kept less (84.8 for 91.3), and floors of 0.0001 and below no more (92.0). `experiments/whole/absent_classes.py` repeats these.
 
