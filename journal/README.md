@@ -676,3 +676,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [An owner whose link crawled was dealt parts again](bug-crawling-owner.md)
 - [Sites that restarted in the passes fell silent with over half of their budget left](bug-restarts-in-passes-count-the-commit-twice.md)
 - [After a power cut, whole passes stood still and named no wait](bug-unnamed-wait-after-a-power-cut.md)
+- [A site that reached only one peer halted the sketched passes](bug-one-link-halts-a-pass.md)

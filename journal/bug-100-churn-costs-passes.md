@@ -44,3 +44,12 @@ The rule was chosen on the third seed. Of three fresh seeds that had too few pas
 **Still open.** Those two seeds have one part, where the plan counts on several owners, and visits take four times as long as planned.
 At 50M parameters, with spells of a minute, 9b629775 ran out of bytes at 52 of 93 passes, with time to spare. That was not run again.
 On a budget of 1.7 MB, real nodes under churn made 2 of 102 passes at 9b629775, while the margin and the last reserve lay idle. No fix for that was tried.
+
+## The third attempt
+
+The rule of the second proved brittle. A few more bytes in each roll call moved its third seed from 32 passes to 27.
+
+The course now counts the roll calls that miss a member which the one before had found. If those are over three, and over a fifth of the visits, sites keep leaving. Lack of time can then not cut the passes below 85% of the plan, where the floor was half.
+Seeds 94000022, 33001006 and 33002216 pass. `test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes` holds the second.
+
+**Cost.** A run whose churn makes visits much longer than planned ends late, where it used to end weaker. LATE

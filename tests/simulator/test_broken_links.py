@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulator.telling import contributors, run_to
-from tests.simulator.turns import aligning, duration_s, has_all_passes, heard, log_of, run_to_pass
+from tests.simulator.turns import aligning, duration_s, has_all_passes, heard, log_of, planned_passes, run_to_pass
 
 
 def test_two_broken_links_among_six_sites_cost_no_passes_and_little_time():
@@ -47,4 +47,15 @@ def test_a_link_that_was_slow_in_the_commit_does_not_make_a_relay_of_one_that_st
         fleet.machines[1].incarnation.ask(lambda site: site.peers.hand_off_work())
         run_to(fleet, "aligned", site=2)
         assert all(position.slow == {0} for position in log_of(fleet, 2).positions if position.passes)
+        heal()
+
+
+@pytest.mark.parametrize("site", range(4))
+def test_a_site_that_reaches_only_one_peer_does_not_halt_the_others(site):
+    with aligning(4) as (fleet, trouble):
+        run_to_pass(fleet, 3)
+        mate, *others = ((site + step) % 4 for step in (1, 2, 3))
+        heal = trouble.isolate([site], others)
+        run_to(fleet, "aligned", site=mate)
+        assert fleet.events("aligned")[0].fields["passes"] >= planned_passes(fleet) - 3
         heal()

@@ -309,6 +309,10 @@ def test_churn_leaves_a_short_run_most_of_its_whole_passes():
     assert not weather.run_seed(94000022, whole=True)[0].broken
 
 
+def test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes():
+    assert not weather.run_seed(33001006, whole=True)[0].broken
+
+
 def test_a_cell_that_is_skipped_and_comes_back_costs_no_sketched_passes():
     assert not healing.run_seed(110)[0].broken
 

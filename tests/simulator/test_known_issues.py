@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulator import healing, weather
+from simulator import healing
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
@@ -81,11 +81,6 @@ def test_three_cells_on_a_small_budget_keep_their_passes_when_a_third_of_the_sit
             Trouble(fleet).crash(site, power_loss=True)
         fleet.run_until(lambda: fleet.finals, HOUR_S)
         assert not fleet.finals[0].manifest.cut_short
-
-
-@known("visits take four times as long as planned, and time runs out")
-def test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes():
-    assert not weather.run_seed(33001006, whole=True)[0].broken
 
 
 @known("the next owners give up on holders whose cell cannot record their bytes")

@@ -45,6 +45,7 @@ class Course(Message, frozen=True):
     untaught: tuple[
         tuple[float, float], ...
     ] = ()  # rising shares of the classes that are theirs, and from what progress
+    departures: Count = 0  # roll calls that have missed a member which the one before had found
 
 
 class Baton(Message, frozen=True):

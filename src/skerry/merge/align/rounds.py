@@ -173,6 +173,7 @@ class Rounds:
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
         lacks_addend = not each or each.lacks(peer, sites)
         lineage, is_stranded = log.end.lineage if forked else b"", bool(each and each.lacks_quorum)
+        working &= self._context.reaches_quorum() or not self.is_stalled()
         has_strayed = bool(each and each.has_strayed_from(peer))
         return AlignReply(len(log), None, working, forked, lineage, lacks_addend, is_stranded, has_strayed)
 

@@ -12,7 +12,8 @@ It first asks a member that may have the total, and lets a parent with a lower i
 
 A root makes a total only from a majority of the turn's members. The smaller side of a partition therefore waits.
 Meanwhile it polls members that its log calls absent: they may have gone on, and call it absent in turn. And its
-children try the sites above it, since only its own links to those may be broken.
+children try the sites above it, since only its own links to those may be broken. A site that has long reached no
+majority of its cell sends its children away: the others may need them, and it could not pay for sending a total.
 """
 
 import asyncio

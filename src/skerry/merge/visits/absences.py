@@ -26,6 +26,11 @@ def noted(course: Course, members: Iterable[int], ready: Iterable[int]) -> Cours
     )
 
 
+def departed(course: Course, before: Course) -> Course:
+    """After a roll call."""
+    return replace(course, departures=course.departures + bool({*marked(course.missed)} - {*marked(before.missed)}))
+
+
 def dark(course: Course, members: Collection[int]) -> Course:
     """Their cell has been called several times in vain."""
     return noted(noted(course, members, ()), members, ())

@@ -106,6 +106,7 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     awaited = tuple(site for site in lagging if setting.hold_s(absences.without(course, site)))
     failing |= {site for site in lagging if able[site].is_slow and site not in awaited}
     course = absences.noted(absences.noted(course, failing, ()), context.members, {*readings, *declining} - failing)
+    course = absences.departed(course, baton.course)
     laps = course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}

@@ -19,6 +19,8 @@ LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were l
 NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
 WHOLE_SHARE = 0.9  # with fewer, aligning was cut short, so lost steps are made up even if the run is then late
+CHURNS_SHARE = 0.85  # and what the time that sites' comings and goings take cannot cut
+LEAST_DEPARTURES, DEPARTURES_SHARE = 3, 0.2  # of the visits: more than any single fault explains
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
@@ -145,7 +147,9 @@ def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     lost = (course.tries - course.passes) * (course.passes < WHOLE_SHARE * course.tries)
     wasted = 2 * lost  # a lost step's own visit, and the wait for its holder in the next
     made_up = min(left_s / course.visit_s + wasted, WHOLE_SHARE * planned - course.passes)
-    in_time = max(left_s / course.visit_s, made_up, LEAST_SHARE * planned - course.tries)
+    is_churning = course.departures > max(LEAST_DEPARTURES, DEPARTURES_SHARE * course.tries)
+    least = max(LEAST_SHARE * planned - course.tries, is_churning * CHURNS_SHARE * planned - course.passes)
+    in_time = max(left_s / course.visit_s, made_up, least)
     return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 
 
