@@ -52,4 +52,4 @@ The rule of the second proved brittle. A few more bytes in each roll call moved 
 The course now counts the roll calls that miss a member which the one before had found. If those are over three, and over a fifth of the visits, sites keep leaving. Lack of time can then not cut the passes below 85% of the plan, where the floor was half.
 Seeds 94000022, 33001006 and 33002216 pass. `test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes` holds the second.
 
-**Cost.** A run whose churn makes visits much longer than planned ends late, where it used to end weaker. LATE
+**Cost.** A run whose churn makes visits much longer than planned ends late, where it used to end weaker. The three seeds make 29 or 30 passes of 36, and seal after 117 to 127 minutes of 120.
