@@ -7,7 +7,7 @@ import torch
 from torch import nn
 from torch.nn.functional import cross_entropy, mse_loss
 
-from skerry.formats.align import AlignPlan, Course, SumSize
+from skerry.formats.align import AlignPlan, Course, SumSize, Turn
 from skerry.learning.align.aligner import Aligner
 from skerry.merge.align.course import after, next_turn
 from skerry.tasks.model import layout_of, load_state, state_of
@@ -207,6 +207,19 @@ def test_weights_fade_in_a_small_fleet_that_overfits_but_not_while_it_lacks_a_si
         return np.abs(fleet.run(holds=holds).corrected()["0.weight"][:, -1]).mean()
 
     assert unused_weight(lambda *_: True) < unused_weight(lambda round, _, site: site) / 4
+
+
+@pytest.mark.parametrize(("run_passes", "fades"), [(1000, False), (4000, True)])
+def test_a_layer_before_batchnorm_fades_only_in_a_long_run(run_passes, fades):
+    rows = [(torch.cat([x[:, 1:], torch.zeros(ROWS, 1)], 1), y) for x, y in one_class_each()]
+    fleet = Fleet(classifier(nn.BatchNorm1d(64)), rows, models=400)
+    fleet.withheld_loss = lambda site: 100.0
+    site, unused = fleet.sites[0], fleet.models[0][0].weight.detach()[:, -1]
+    before = unused.clone()
+    site.begin(Turn(0, (0,), 40, 0.0, 40 / run_passes, is_closing=False))
+    while not site.done:
+        site.apply(fleet.addends(0), (site.round + 1) / 40)
+    assert (unused @ before < 0.97 * before @ before) == fades
 
 
 def test_one_sites_bad_withheld_row_does_not_veto_the_passes():

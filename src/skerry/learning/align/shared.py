@@ -265,7 +265,7 @@ class SharedModel:
         if not (self._is_pretrained or self._lacks_a_site):  # or else no rows would teach it again what fades
             steady = min(1.0, max(0.0, (self.notes.steadiness - FORGETFUL) / (STEADY - FORGETFUL)))
             turns_decay = self.settings.turns_decay * steady * min(share, 1 / LONG_RUN)
-            self._fade(pace * (self.settings.decay * overfit * overfit * share + turns_decay))
+            self._fade(pace * (self.settings.decay * overfit * overfit * share + turns_decay), 1 / share)
 
     def _pace(self, progress: float) -> float:
         """The share of the rates. It falls to nothing over the last turns, and again in the closing."""
@@ -284,15 +284,19 @@ class SharedModel:
         rows_a_weight = self.notes.fleet_rows / sum(map(torch.numel, self.parameters.values()))
         return MOST_GUESSED / (1 + rows_a_weight / FEW_ROWS_A_WEIGHT)
 
-    def _fade(self, share: float) -> None:
-        """Weight decay. Fixed statistics cannot follow a fading layer, so with BatchNorm only the last one fades."""
+    def _fade(self, share: float, passes: float) -> None:
+        """Weight decay. BatchNorm's fixed statistics cannot follow it, and only a long run's steps make up for that.
+
+        So in a short run only the last layer of such a model fades. See journal/uneven-cells.md.
+        """
+        all_fade = not self.resting.statistics and (passes >= LONG_RUN or not self.norms.size)
         matrices = [block for block in self.descent.blocks if min(block.shape) > 1 and block.gain]
         weights = self.descent.weights
         with masks_kept(
             (weights[name].view(self.parameters[name].shape), masks) for name, masks in self._masks.items()
         ):
             for block in matrices:
-                if not (self.norms.size or self.resting.statistics) or block.name == matrices[-1].name:
+                if all_fade or block.name == matrices[-1].name:
                     block.weights.mul_(1 - share)
 
     def _resume(self, *, load: bool = True) -> None:
