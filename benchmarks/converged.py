@@ -26,7 +26,7 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
 class Pooled:
     def __init__(self, name: str, seed: int) -> None:
-        self.workload = workload = importlib.import_module(f"skerry.workloads.{name}")
+        self.workload = workload = importlib.import_module(name if "." in name else f"skerry.workloads.{name}")
         sites = zip(*(workload.site_data(SiteInfo(site, SITES, "", "", seed)) for site in range(SITES)), strict=True)
         arrays = *map(np.concatenate, sites), *workload.heldout(FleetInfo(SITES, seed))
         self.x, self.y, self.held_x, self.held_y = (torch.from_numpy(each).to(DEVICE) for each in arrays)
