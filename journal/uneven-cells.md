@@ -1,7 +1,7 @@
 # A long tail of classes among uneven sites (bug 123)
 
 **Decision:** none of these closes the gap of `echoes`, which stays open. Together they gain 6 of its 21 points here.
-Half of that is from letting the layers before a BatchNorm fade. **That is not shipped yet,** since it has had no independent test and no run on real nodes. `experiments/tail/fade.patch` has it, with its test.
+Half of that is from letting the layers before a BatchNorm fade. **That ships in 0.12.0,** for runs of 2,000 passes or more without a parent. It has had no run on real nodes.
 
 ## The problem
 
@@ -28,14 +28,16 @@ Each figure is one run of `python -m experiments.tail.turns` on 9b629775: 600 si
 | 3 more of decay, and a `reach` of 5 | A | 78.9 (47.3) | +2.2 |
 | Both of those | A | 79.6 (49.5) | +2.9 |
 
-The patch applies A only to runs of 2,000 passes or more, since a decay [took `vibration` to chance](aligning.md) in a short one. It costs no bytes. Before the seal, at 600 sites:
+A is applied only to runs of 2,000 passes or more, since a decay [took `vibration` to chance](aligning.md) in a short one. It costs no bytes. Before the seal, and at 600 sites unless a row says otherwise:
 
-| | As shipped | With A |
+| | Without | With A |
 | --- | --- | --- |
 | `echoes` on seed 701, run once after the rule was fixed, with all rows and 5% dead | 79.0 (44.7) | **80.8 (48.6)** |
 | `vibration` on seed 1, with a quarter of the rows | 94.54 | 94.51 |
+| `echoes` at 256 sites, with 2,274 planned passes | 72.0 (40.9) | **74.4 (43.7)** |
+| `vibration` at 256 sites, with 2,869 | 89.2 | 89.3 |
 
-No run between 2,000 and 4,000 passes was made with it.
+Those at 256 sites are on seed 702 and ccfa3b39, with all rows and 5% dead.
 
 What no fleet can have shows where the rest is:
 
@@ -50,6 +52,6 @@ What no fleet can have shows where the rest is:
 - The largest known part is that a turn stays with one cell's rows. More laps would mend that, but a hand-over costs as much as 62 passes. Fixed costs and reserves leave aligning 1.8 of the 5 models.
 - The held odds need a second forward pass, and a loss that a user's own loop does not give. The stronger decay was tried on no other workload.
 
-**Test.** `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. Its 24 sites are one cell, so it shows the miss but not the turns' part in it.
+**Tests.** `test_a_layer_before_batchnorm_fades_only_in_a_long_run`. `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. Its 24 sites are one cell, so it shows the miss but not the turns' part in it.
 
 Not tried: dealing cells by their rows, which a plan does not know; coding a hand-over against the last lap's; and a long tail in whole passes.
