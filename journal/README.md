@@ -661,7 +661,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [One group's short schedule kept another's rate at 0](bug-one-group-ends-all.md)
 - [Planning spoiled a part that all of a task's models share](bug-planning-spoils-a-shared-part.md)
 - [Dropout in a first layer got a parent refused](bug-dropout-taken-for-a-jolt.md)
-- [A class that was saved as null was dropped, and three forms of files had no remedy](bug-nulls-partitions-and-zones.md)
+- [A class that was saved as null was dropped, and four forms of files had no remedy](bug-nulls-partitions-and-zones.md)
 - [A test waited for an event that a sound site need not log](bug-test-waits-for-an-overtaken-site.md)
 - [A BatchNorm that one site had frozen broke the passes](bug-frozen-batchnorm-breaks-passes.md)
 - [A sampler whose indexes are a tensor withheld no row](bug-tensor-indexes-withhold-nothing.md)
@@ -677,3 +677,5 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Sites that restarted in the passes fell silent with over half of their budget left](bug-restarts-in-passes-count-the-commit-twice.md)
 - [After a power cut, whole passes stood still and named no wait](bug-unnamed-wait-after-a-power-cut.md)
 - [A site that reached only one peer halted the sketched passes](bug-one-link-halts-a-pass.md)
+- [A site still reports its loss on a few steering rows](few-steering-rows.md)
+- [A large stream is not read at several places at once](streams-at-several-places.md)

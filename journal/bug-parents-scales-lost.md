@@ -29,4 +29,18 @@ It refuses above 0.25, or above 3 with the task's own optimizer, which the user 
 
 **Test:** `test_all_sites_refuse_alike_however_few_faults_they_have`. **Cost:** some runs that would have lost only a few points are refused.
 
-**Left.** Sites near the limit can still differ. A model with BatchNorm or GroupNorm has only the first trial, since those take out much of such a step.
+**Left.** Sites near the limit can still differ. A model with BatchNorm has only the first trial.
+
+## A GroupNorm does not take out a jolt
+
+It had been exempt too. These are a fault's recall after 256 steps of the default optimizer, with the norm after the first layer, on one or two seeds.
+
+| The readings' mean, in spreads | BatchNorm: the step | Recall | GroupNorm: the step | Recall |
+| --- | --- | --- | --- | --- |
+| 0 | 0.02 | 72 | 0.02 | 76 |
+| 5 | 0.08 | 72 | 0.25 | 79 |
+| 15 | 0.22 | 72 | 0.74 | 66 |
+| 30 | 0.37 | 71 to 73 | 1.5 | 0 to 26 |
+| 400 | 4.9 | 76 to 77 | 19 | 0 |
+
+So with a GroupNorm and the default optimizer, a step over 0.5 is refused (the cases `Grouped` of that test). A BatchNorm deeper in the model, and a task's own optimizer, were not measured.

@@ -262,3 +262,8 @@ def test_a_file_that_spaces_divide_is_told_what_to_pass(tmp_path):
     with pytest.raises(BadInput, match=r"divided by spaces.*skip_lines=1"):
         read(tmp_path, files, "n y")
     assert numbers(read(tmp_path, files, "n y", names=["n", "y"], skip_lines=1)) == [1, 2]
+
+
+def test_a_file_without_a_suffix_may_be_parquet_or_text(tmp_path):
+    pyarrow.parquet.write_table(pa.table({"n": [1], "y": [0]}), tmp_path / "a")
+    assert numbers(read(tmp_path, {"b": ["0;2;0"]}, "PAR1;n;y")) == [1, 2]

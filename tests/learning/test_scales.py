@@ -264,11 +264,12 @@ def test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet():
     assert all(site.mixer.may_contribute and unexplained(site, wind(65535, 0)) < 0.25 for site in sites)
 
 
-def test_far_padding_in_most_of_the_last_steps_moves_no_mean():
-    def padded():
-        is_real = torch.arange(12) < torch.randint(6, 13, (64, 1))
-        return torch.where(is_real[..., None], x := 1000 + torch.randn(64, 12, 2), -9999), x[..., :1]
+def padded():
+    is_real = torch.arange(12) < torch.randint(6, 13, (64, 1))
+    return torch.where(is_real[..., None], x := 1000 + torch.randn(64, 12, 2), -9999), x[..., :1]
 
+
+def test_far_padding_in_most_of_the_last_steps_moves_no_mean():
     for site in trained(*[padded] * 4, rounds=range(12)):
         assert site.mixer.may_contribute and scales(site)[0, :2] == pytest.approx([1000, 1000], abs=0.2)
         assert scales(site)[1, :2].max() < 34
@@ -567,3 +568,13 @@ def test_so_does_a_wild_cell_in_each_batch():
         return x, y
 
     assert scales(trained(*[readings] * 3, wild, rounds=range(12))[0])[1, 0] == pytest.approx(10, rel=0.3)
+
+
+@WIDENED
+def test_a_code_that_all_sites_have_widens_no_scale():
+    assert scales(trained(*[wind(-9999, 0.2)] * 4, rounds=range(12))[0])[1, 1] < 12
+
+
+@WIDENED
+def test_far_padding_widens_no_scale():
+    assert scales(trained(*[padded] * 4, rounds=range(12))[0])[1, :2].max() < 4

@@ -81,6 +81,13 @@ def test_and_a_site_then_refuses_to_ruin_it(trained):
         is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
 
 
+class Grouped(nn.Sequential):
+    def __init__(self, features, units):
+        super().__init__(nn.Linear(features, units), nn.GroupNorm(4, units))
+
+    weight, bias = property(lambda self: self[0].weight), property(lambda self: self[0].bias)
+
+
 class Dropping(nn.Linear):
     def forward(self, rows):
         return nn.functional.dropout(super().forward(rows), 0.2, self.training)
@@ -88,7 +95,15 @@ class Dropping(nn.Linear):
 
 @pytest.mark.parametrize(
     ("mean", "faults", "first"),
-    [(3, 40, nn.Linear), (6, 40, nn.Linear), (6, 40, Dropping), *((100, faults, nn.Linear) for faults in (0, 2, 40))],
+    [
+        (3, 40, nn.Linear),
+        (6, 40, nn.Linear),
+        (6, 40, Dropping),
+        (6, 40, Grouped),
+        (100, 0, Grouped),
+        (100, 2, Grouped),
+        *((100, faults, nn.Linear) for faults in (0, 2, 40)),
+    ],
 )
 def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, faults, first):
     def build():

@@ -6,11 +6,13 @@ from contextlib import suppress
 import pytest
 import torch
 
+import skerry
 from skerry.data.skipping import Guarded
 from skerry.errors import RunFailed
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.intake import Intake
+from tests.trainer import task as plain_task
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -155,3 +157,17 @@ def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch, is
         rows.clear()
         assert jobs.run_job("train", site.bundle) is None
     assert site.last().label.weight == 20_000 and 0 < len(rows) - 20_000 * (not is_slow) < 20_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop keeps the weight that it stated")
+def test_a_loop_that_loses_most_of_its_rows_weighs_less(tmp_path, monkeypatch):
+    site, model = LoneSite(tmp_path, monkeypatch, plain_task.__file__, steps=100, align=False), plain_task.build_model()
+    site.stop_at, rows = 20, list(zip(*plain_task.rows(0, 1000), strict=True))
+    optimizer = torch.optim.SGD(model.parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=1000) as run:
+        for features, labels in run.batches(torch.utils.data.DataLoader(rows, 100)):
+            del rows[100 if run.steps >= 9 else 1000 :]
+            optimizer.zero_grad()
+            torch.nn.functional.cross_entropy(model(features), labels).backward()
+            optimizer.step()
+    assert site.last().label.weight < 500

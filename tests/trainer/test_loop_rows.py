@@ -83,3 +83,8 @@ def test_indexes_in_a_tensor_are_withheld_like_those_in_a_list(sampler):
 @pytest.mark.parametrize("size", [600, 1000, 4096])
 def test_a_loader_in_order_without_a_batch_to_spare_is_judged_by_a_sample(size):
     assert split(loader := DataLoader(range(1000), size)) == (loader, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gives up only whole batches")
+def test_a_loader_in_order_with_few_batches_trains_on_most_of_its_rows():
+    assert len(rows_of(split(DataLoader(range(4000), 1000))[0])) > 0.85 * 4000

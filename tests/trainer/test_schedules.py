@@ -160,3 +160,9 @@ def test_one_groups_long_schedule_hurries_no_other():
 def test_a_group_that_would_start_long_after_all_others_have_stopped_stays_frozen():
     frozen, other = rates_of_groups([lambda at: float(at >= 10_000), lambda at: max(0, 1 - at / 1000)], updates=50)
     assert not frozen.any() and other.all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor passes for the end of both")
+def test_one_groups_early_floor_cuts_off_no_other_groups_decay():
+    decaying, _ = rates_of_groups([lambda at: 0.1 ** (at // 800), lambda at: max(0.25, 1 - at / 100)])
+    assert decaying[-1] < 0.5

@@ -50,6 +50,7 @@ def test_a_sample_can_reject_passes_but_does_not_lift_their_limits():
         ([(16, 8, 3), (16,)], None),
         ([(16, 3), (16,), (2,)], 16),
         ([(16, 96), (16, 96)], 1),
+        pytest.param([(96, 16, 3), (96, 16)], None, marks=pytest.mark.xfail(strict=True, reason="as 96 rows would be")),
     ],
 )
 def test_a_batch_counts_its_rows_and_not_its_readings_or_nodes(shapes, batch_size):

@@ -7,6 +7,7 @@ import tempfile
 import zipfile
 import zlib
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from urllib.parse import unquote
@@ -43,7 +44,7 @@ def read_chunks(
                 with snapshot.open(path) as packed, Path(folder, inner.name).open("wb") as plain:
                     shutil.copyfileobj(unpacked(path, packed), plain)
                 yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch, snapshot, averages)
-        elif suffix in (".parquet", ".pq") or ".parquet" in path.suffixes:  # pandas' manual writes a.parquet.gzip
+        elif _is_parquet(path):
             yield from _read_parquet(path, shown)
         elif suffix == ".npy":
             yield from _read_arrays(shown, {"features": path} | label_files(path, options))
@@ -66,6 +67,15 @@ def read_chunks(
         raise_if_of_disk(error, shown)
         cause = getattr(error, "strerror", None) or f"it is damaged, cut short, or no {path.suffix} file"
         raise BadInput(f"{shown}: cannot be read: {cause}. Mend it, or move it away.") from None
+
+
+def _is_parquet(path: Path) -> bool:
+    """pandas' manual writes a.parquet.gzip, and Athena gives its files no suffix."""
+    if path.suffix:
+        return path.suffix.lower() in (".parquet", ".pq") or ".parquet" in path.suffixes
+    with suppress(OSError), path.open("rb") as file:  # reading it as text meets that error again
+        return file.read(5) == b"PAR1\x15"  # a column may be called PAR1, but no control character follows it
+    return False
 
 
 def _read_parquet(path: Path, shown: Path) -> Iterator[Chunk]:

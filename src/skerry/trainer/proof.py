@@ -46,10 +46,8 @@ FINE, CONSTANT = 2.0**-16, 2.0**-44  # spreads against their means: scales suit 
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
-MOST_JOLT, OWN_JOLT = (
-    0.25,
-    3.0,
-)  # of a step of the default optimizer, and of a task's: journal/bug-parents-scales-lost.md
+# Of a step of the default optimizer, of one before a GroupNorm, and of a task's: journal/bug-parents-scales-lost.md
+MOST_JOLT, GROUPED_JOLT, OWN_JOLT = 0.25, 0.5, 3.0
 UNSCALED_PARENT = (
     "init_from: the readings are in raw units, and the parent's layers got no scales, since {}. In a short trial, "
     "training ruined it. Mend that and provision the run again, or give build_optimizer a rate "
@@ -238,8 +236,9 @@ class _Trials:
         """
         model, batch = copy.deepcopy(self.models["scaled"]), self._batches["scaled"][0]
         layers = [each for each in model.modules() if [*each.parameters(recurse=False)]]
-        if self._has_r2 or any(isinstance(each, NORMS) for each in layers):  # which take out much of a jolt
-            return False
+        norms = [each for each in layers if isinstance(each, NORMS)]
+        if self._has_r2 or any(self._task.build_optimizer or not isinstance(each, nn.GroupNorm) for each in norms):
+            return False  # a BatchNorm takes out a jolt
         calls: list[tuple[nn.Module, Tensor]] = []
         for each in layers:
             each.register_forward_pre_hook(lambda layer, args: calls.extend((layer, x) for x in floats_in(args)))
@@ -252,7 +251,7 @@ class _Trials:
         with random_state_kept():
             recipe.update(0)
         after, *_ = floats_in(layer(readings))
-        most = OWN_JOLT if self._task.build_optimizer else MOST_JOLT
+        most = OWN_JOLT if self._task.build_optimizer else GROUPED_JOLT if norms else MOST_JOLT
         return bool(0 < most * (before - before.mean(0)).norm() < (after - before).norm())
 
     def trails_a_new_model(self, most_s: float) -> bool:
