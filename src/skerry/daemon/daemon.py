@@ -132,6 +132,8 @@ class Daemon:
         site = Site(plan, index, host)
         self.site: Site = site
         site.order.readiness = lambda: self.trainer.status.readiness if self.trainer.status.steps else "untrained"
+        if bundle.settings.salvages:  # it has no steps to gain by waiting for a slower clock
+            site.clock.is_untrained = lambda: False
         self.site_model: SiteModel | None = None
         self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
