@@ -679,3 +679,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A site that reached only one peer halted the sketched passes](bug-one-link-halts-a-pass.md)
 - [A site still reports its loss on a few steering rows](few-steering-rows.md)
 - [A large stream is not read at several places at once](streams-at-several-places.md)
+- [One slow clock held up a salvage](bug-slow-clock-holds-a-salvage.md)
