@@ -31,7 +31,7 @@ from skerry.waiting import Signal, now, race, until
 ROUNDS_AHEAD = 2
 INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
 RESULTS_KEPT = 3
-STALLED_PATIENCES = 4
+STALLED_PATIENCES, APART_PATIENCES = 4, 2
 
 
 @dataclass(frozen=True)
@@ -61,6 +61,7 @@ class Rounds:
         self._returning: set[int] = set()  # absent sites that have asked this one to count them in again
         self._leaving: set[int] = set()  # and spent ones, whose addends may have come too late to say so
         self._doubted: set[int] = set()  # in this round
+        self._apart_since: dict[int, float] = {}  # when each peer first found it without a quorum
         self._ahead: list[int] = []
         self._early: dict[tuple[int, SliceName], Addend] = {}  # for a round not yet begun here, in case a call breaks
         self._dialled = set(self._context.topology.neighbours(self._context.me))
@@ -173,9 +174,17 @@ class Rounds:
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
         lacks_addend = not each or each.lacks(peer, sites)
         lineage, is_stranded = log.end.lineage if forked else b"", bool(each and each.lacks_quorum)
-        working &= self._context.reaches_quorum() or not self.is_stalled()
+        working &= not self._stays_apart(peer)
         has_strayed = bool(each and each.has_strayed_from(peer))
         return AlignReply(len(log), None, working, forked, lineage, lacks_addend, is_stranded, has_strayed)
+
+    def _stays_apart(self, peer: int) -> bool:
+        """From a majority of its cell, though this peer reaches it. The first call after an outage shows nothing."""
+        context = self._context
+        if context.reaches_quorum() or not self.is_stalled():
+            self._apart_since.clear()
+            return False
+        return now() > self._apart_since.setdefault(peer, now()) + APART_PATIENCES * context.patience_s
 
     def _count_of(self, name: SliceName, totals: list[Total]) -> Total | None:
         if not (totals and name.round < len(self.log) and (before := self.log.positions[name.round]).is_brisk):
@@ -197,6 +206,7 @@ class Rounds:
         self._returning &= end.absent
         self._ahead.clear()
         self._doubted.clear()
+        self._apart_since.clear()
         self._look_ahead()
         self._early = {key: addend for key, addend in self._early.items() if addend.name.round >= round}
         finish = partial(self._finish, end, guests)
