@@ -53,3 +53,16 @@ The course now counts the roll calls that miss a member which the one before had
 Seeds 94000022, 33001006 and 33002216 pass. `test_churn_leaves_a_model_of_one_part_most_of_its_whole_passes` holds the second.
 
 **Cost.** A run whose churn makes visits much longer than planned ends late, where it used to end weaker. The three seeds make 29 or 30 passes of 36, and seal after 117 to 127 minutes of 120.
+
+## Small budgets: an attempt that failed
+
+The simulator repeats this with 32 sites, a model of 172 kB and a budget of 1.72 MB. Under churn, upkeep takes 460 kB by the time of the average, and deciding 150 kB, so nothing is left for passes. No one kind of call has most of that.
+The median site ends with about 690 kB unspent: the margin, the last reserve and the seal's. We lent aligning a part of the last reserve, which is 273 kB. One run each:
+
+| Passes made, of 85 | None lent | Half | Nearly all, or all |
+| --- | --- | --- | --- |
+| A third of the sites die in training | 49 | 85 | 85 |
+| Each is offline for 15% of the time, in spells of 19 s | 0, and all sites finish | 23, and **three never get the model** | **No site gets a model** |
+
+Churn needs those bytes for the seal. And the reserve also covers what the kernel sends again, so lending it could break the cap. It was not kept.
+With 15 models the same fleet made 89 of 178 passes. With 30, four seeds made 134 to 142 of 157, and in one of them three sites ran out before they had the model. 0.11.0 made 135 to 145 there, and left none.

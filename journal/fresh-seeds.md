@@ -19,3 +19,23 @@ Each failure was run again on 59647712.
 | `--whole --churn` | 33001016, 31002215, 31003404 | No model in time, or too few passes | Pass |
 
 A seed's faults move with the code, so a pass is weak evidence of a fix. The runs stopped for lack of processors, well short of 20,000.
+
+## Traced for 0.12.0
+
+The seeds from 44,000,000 on are of a later sweep.
+
+| Options | Seeds | Cause | Now |
+| --- | --- | --- | --- |
+| `--whole --lasting` | 33002309 | [A crawling owner](bug-crawling-owner.md) | Passes |
+| `--whole --churn` | 32002215, 45001003 | [Pauses with bytes to spare](bug-restarts-in-passes-count-the-commit-twice.md) | Pass |
+| `--whole --churn` | 33001006, 33002216, 45001013 | [Churn took the passes' time](bug-100-churn-costs-passes.md#the-third-attempt) | Pass |
+| `--healing` | 31001625 | [An outage made a fetch look slow](bug-slow-sites-pass-for-present.md) | Passes |
+| `--whole --healing` | 31000500 | The checker counted a pass by whichever part was stepped last. The fault struck after all passes. It now counts each part by its share of the model | Passes |
+| `--whole --healing` | 31001739 | While it owned a part, the site missed the two other owners' steps in four calm visits, and then two visits in its outage | Fails |
+| `--whole --healing` | 32002910 | Holders whose cell could record no bytes refused their states, so the next owners went on from older ones | Fails |
+| `--healing` | 45000413 | An absence spanned two turns, each of which made three passes before it waited | Fails |
+| `--healing`; `--small` | 44000443; 45000282 | Not traced | Pass |
+| None; `--small` | 45001253; 44002651 | All disks with the result rotted at once, or all but one, whose site died | Fail |
+| `--whole --healing` | 44001703 | `finish --quick` came while all sites were offline: 5 passes for 7. Not traced further | Fails |
+| `--small` | 44002641 | A site and its second copy spent its 4 MB, and it never got the model | Fails |
+| `--small`; `--whole --small` | 33000257; 31001904 | One site lost its disk five times; a fleet on 4 MB had 24 crashes | Fail |

@@ -1,12 +1,14 @@
 """Stories that still end badly. The README lists each."""
 
+from random import Random
+
 import pytest
 
-from simulator import healing
+from simulator import healing, scenario, weather
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
-from simulator.plans import HOUR_S, Setting
+from simulator.plans import HOUR_S, Setting, planned_passes
 from tests.simulator.telling import DAY_S, run_to, status, story
 from tests.simulator.test_running_low import SMALL, spend
 
@@ -91,3 +93,24 @@ def test_full_disks_at_half_of_a_cell_lose_no_steps():
 @known("a turn knows nothing of whom the last one missed")
 def test_an_absence_that_spans_two_turns_is_noticed_once():
     assert not healing.run_seed(45000413)[0].broken
+
+
+@known("upkeep and repairs come out of aligning's bytes")
+def test_a_small_budget_keeps_half_of_its_passes_under_churn():
+    small = {"parameters": 43_000, "budget_models": 10, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
+    plan = Setting(32, duration_s=240, packet_overhead_bytes=66, steps=512, passes=None, **small).plan()
+    with simulate(plan, seed=1) as fleet:
+        fleet.timeline.calls_left *= 100
+        weather.Weather(19, from_s=30).begin(Trouble(fleet), Random(1))
+        fleet.run_until(lambda: fleet.events("aligned"), HOUR_S)
+        assert 2 * fleet.events("aligned")[0].fields["passes"] >= planned_passes(plan)
+
+
+@known("nothing makes the result again")
+def test_passes_outlast_the_rot_of_every_disk_that_has_their_result():
+    assert not scenario.run_seed(44002651, small=True)[0].broken
+
+
+@known("its gradient comes after their grace")
+def test_a_busy_owner_is_in_most_steps_of_the_other_owners():
+    assert not healing.run_seed(31001739, whole=True)[0].broken
