@@ -92,7 +92,7 @@ class ClassMeans:
         is_low, halves = targets <= labels[np.abs(held.cumsum() - len(targets) / 2).argmin()], b""
         are_classes = self._may_be_classes and not (self._may_be_quantities and len(labels) > MOST_CLASSES)
         groups = labels.searchsorted(targets) if are_classes else is_low.astype(np.intp)
-        features = _features(_shrunk(_stretched(inputs, groups), groups))
+        features = _features(_stretched(inputs if are_classes else _evened(inputs, groups), groups))
         is_hidden = real * min(is_low.sum(), (~is_low).sum()) >= self._least_rows
         if self._may_be_quantities and len(labels) > 2 and is_hidden:
             halves = encode_halves(*(Half(mean_of(each), _usual(targets[each])) for each in (is_low, ~is_low)))
@@ -145,30 +145,27 @@ def _room(rows: Rows) -> int:
     return min(MOST_ROWS, MOST_VALUES // int(rows.shape[1]))
 
 
-def _shrunk(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
-    """Many sensors that follow one state would outweigh a lone one. It goes by correlations, which hide no unit."""
+def _evened(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
+    """Many sensors that follow one state would outweigh a lone one. It goes by correlations, which hide no unit.
+
+    It would make sites with other mixes of classes look unlike: journal/bug-means-miss-a-lone-sensor.md.
+    """
     within = _within(inputs, groups)
     variances, directions = _widest(within / within.std(0).clip(CONSTANT))
-    by_chance = (1 + np.sqrt(inputs.shape[1] / len(inputs))) ** 2
-    less = np.sqrt(1 / (variances / max(WIDEST, by_chance, variances.min())).clip(1)) - 1
+    less = np.sqrt(1 / (variances / max(WIDEST, variances.min() / WIDEST)).clip(1)) - 1
     return np.asarray(inputs + inputs @ directions * less @ directions.T)
 
 
 def _stretched(inputs: Floats, groups: NDArray[np.intp]) -> Floats:
     """A model can go by a small difference between sensors that move together, so that must move the means too.
 
-    Few rows make some directions narrow by chance. They show only the wide ones, so the rest is stretched as a whole.
+    Few rows make some directions narrow by chance, and those stay as they are.
     """
-    within, columns = _within(inputs, groups), inputs.shape[1]
-    usual, free = min(1, np.sqrt(np.mean(within**2))), max(1, len(inputs) - len(np.unique(groups)))
-    if free < 2 * columns:
-        variances, directions = _widest(within)
-        wide = directions[:, np.sqrt(variances.clip(0)) / (1 + np.sqrt(columns / free)) > usual]
-        spread = np.sqrt(np.mean((within - within @ wide @ wide.T) ** 2))
-        more = NARROWEST * usual / spread - 1 if CONSTANT * usual < spread < NARROWEST * usual else 0
-        return np.asarray(inputs + more * (inputs - inputs @ wide @ wide.T))
+    if (free := len(inputs) - len(np.unique(groups))) < 2 * (columns := inputs.shape[1]):
+        return inputs
+    within = _within(inputs, groups)
     variances, directions = np.linalg.eigh(within.T @ within / free)
-    spreads = np.sqrt(variances.clip(0)) / (1 - np.sqrt(columns / free))
+    usual, spreads = min(1, np.sqrt(np.mean(within**2))), np.sqrt(variances.clip(0)) / (1 - np.sqrt(columns / free))
     are_narrow = (spreads > CONSTANT * usual) & (spreads < NARROWEST * usual)
     narrow, more = directions[:, are_narrow], NARROWEST * usual / spreads[are_narrow] - 1
     return np.asarray(inputs + inputs @ narrow * more @ narrow.T)
