@@ -645,6 +645,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A brief fault in the commit left a site out of seven passes in eight](bug-slow-for-good.md)
 - [`doctor` failed a peer that had moved](bug-doctor-and-a-moved-peer.md)
 - [A quick finish during a fault shipped the average](bug-quick-finish-in-a-fault.md)
+- [Open bugs of the seal and the cap that were tried, and not mended](seal-rows-tried.md)
 - [A site that `finish` excused was never awaited again](bug-excused-for-good.md)
 - [`finish` for a site that was cut off excused all the others](bug-finish-excuses-sound-sites.md)
 - [A first `finish` ended passes that were only waiting](bug-first-finish-ends-waiting-passes.md)

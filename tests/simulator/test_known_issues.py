@@ -10,6 +10,7 @@ from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting, planned_passes
 from tests.simulator.telling import DAY_S, run_to, status, story
+from tests.simulator.test_ending import fleet_of, shipped
 from tests.simulator.test_running_low import SMALL, spend
 
 
@@ -114,3 +115,27 @@ def test_passes_outlast_the_rot_of_every_disk_that_has_their_result():
 @known("its gradient comes after their grace")
 def test_a_busy_owner_is_in_most_steps_of_the_other_owners():
     assert not healing.run_seed(31001739, whole=True)[0].broken
+
+
+@known("whole passes offer only their last model")
+def test_whole_passes_whose_last_model_loses_offer_an_earlier_one():
+    with fleet_of(True, 2) as (fleet, _):
+        fleet.loss = lambda passes: 0.5 if passes < 12 else 1.1
+        assert shipped(fleet)
+
+
+@known("alone, a site can send only what it has prepaid")
+def test_a_lone_finished_site_serves_three_latecomers_in_turn():
+    with simulate(Setting(9, linger_s=10 * DAY_S, passes=None, **SMALL).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        starts = {site: trouble.crash(site) for site in (6, 7, 8)}
+        run_to(fleet, "prepaid", site=0)
+        fleet.run_for(60)
+        for site in range(1, 6):
+            trouble.crash(site)
+        for site, start in starts.items():
+            start()
+            fleet.run_for(HOUR_S)
+            assert status(fleet, site).model_digest
+            trouble.crash(site)
