@@ -41,6 +41,8 @@ Loops, quantities and whole passes were not covered either.
 
 Learning a few rows by heart and learning a fault from a few rows are the same thing to an optimizer.
 
+In runs of 1,024 steps, [a lower rate or a weak pull](bug-warm-month-forgets-the-cold.md) won back 1 to 3 points of 4, and cost other months 2.5.
+
 **Left to try.** Where every site consents, the parent could be what the seal keeps when in doubt. Then that guess would choose the model alone, and would cost the parent of 88.2 its gain if it consented there.
 
 **Test:** `test_a_month_with_few_rows_and_nothing_new_does_not_end_below_its_parent`, which is expected to fail.

@@ -7,7 +7,7 @@ Nearly all misses were at high wind. It depended on the parent: simulated months
 
 **Cause.** The fault is a vibration that is too high for the load. A made row got there by lowering the load as well: from a wind of 12.7 to 10.5, and from 1,580 rpm to 1,320. So nothing held the fault at full load, where the spikes pushed it down.
 
-**Fix.** A site keeps its last 32 rows that lie far beyond a kept class. A fifth of the made rows go straight towards one of them, and stop soon after the parent takes them for the class. They stand where the push acts, so they need half the resistance.
+**Fix** (824cf3b9). A site keeps its last 32 rows that lie far beyond a kept class. A fifth of the made rows go straight towards one of them, and stop soon after the parent takes them for the class. They stand where the push acts, so they need half the resistance.
 
 Simulated averages from the four bad parents, as means of 4 or 8 runs. The last column is the median of the fault's log odds at high wind:
 
@@ -34,6 +34,6 @@ On real nodes, from the parents of 30 of those runs:
 At one site, over four seeds, spikes at 7 spreads had left a fault at 3 spreads a recall of 88, and spikes in a fifth of the rows had left a new fault 71. With shares of an eighth and a quarter, those are 95 to 97 and 83 to 85.
 
 **Cost.** In such a month of 256 steps the new fault loses 2 points, since a model that keeps the fault between healthy rows and spikes has more to learn. A month without such rows trains as before.
-Ten runs on cores so busy that sites made 11 to 105 steps kept the fault too, and left the new one at 44 to 89. After 32 simulated steps that one has 54, for 48 before.
+With the whole goal, ten runs on cores so busy that sites made 11 to 105 steps kept the fault too, and left the new one at 44 to 89. After 32 simulated steps that one has 54, for 48 before.
 
 **Test:** `test_spikes_do_not_cost_an_absent_fault_its_rows_at_full_load`, which has 61 without the fix, from a parent's 94.
