@@ -4,8 +4,10 @@
 
 **Cause.** The schedule was built for the run's steps, but its warm-up, and the phases of `warmup_stable_decay`, stayed in the Trainer's.
 
-**Fix.** If those take over a quarter of a run that is shorter than the Trainer's own, the schedule is built for its own length and follows the run's progress, as without `steps`.
+**Fix.** If those are longer than the run, or the warm-up takes over half of it, and the Trainer's own schedule is longer too, the schedule is built for its own length and follows the run's progress, as without `steps`.
+
+**Tried and undone.** At first a quarter of the run was enough. An independent test gave three phases that added up to the run's steps, and left the epochs alone. The rate was 0 for 91% of the run: 52.4 for 91.3 (`test_the_trainers_phases_span_the_run_whatever_its_epochs_are`).
 
 **Not chosen.** Doing so always. A user who sets `steps` may have written a warm-up for them and left the epochs alone, and would lose it, or stay in it.
 
-**Test.** `test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run`. **Cost:** a warm-up that was meant to take over a quarter of `steps` shrinks, unless it is given as a share.
+**Test.** `test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run`. **Cost:** a warm-up that was meant to take over half of `steps` shrinks, unless it is given as a share.

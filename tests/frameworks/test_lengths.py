@@ -217,6 +217,16 @@ def test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run(site, tmp_p
     assert len(rates) == STEPS and rates.index(max(rates)) == peak and 0 < rates[-1] < 0.04
 
 
+@pytest.mark.parametrize(("scale", "has_stable"), [(1, True), (1, False), (10, True)])
+def test_the_trainers_phases_span_the_run_whatever_its_epochs_are(site, tmp_path, scale, has_stable):
+    phases = (
+        {"num_decay_steps": 16 * scale} | {"num_stable_steps": 20 * scale} if has_stable else {"num_decay_steps": 16}
+    )
+    settings = {"lr_scheduler_type": "warmup_stable_decay", "lr_scheduler_kwargs": phases, "warmup_steps": 4 * scale}
+    _, rates = train(site, tmp_path, num_train_epochs=1000, **settings)
+    assert rates[3] < 1 and set(rates[4:25]) == {1} and 0 < rates[-1] < 0.02
+
+
 def test_the_trainers_shares_of_the_steps_are_of_the_runs(site, tmp_path):
     assert len(train(site, tmp_path, logging_steps=0.25)[1]) == 4
 

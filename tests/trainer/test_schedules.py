@@ -80,9 +80,8 @@ def test_other_schedules_move_once_an_update_also_side_by_side():
         lambda step: 0.1 + 0.9 * 0.9**step,
         lambda step: 1 - step % 20 / 40,
         lambda step: 0.1 + abs(step % 20 - 10) / 20,
-        lambda step: 1 - step // 30 % 2,
     ],
-    ids=["warm-up", "stairs", "dwindling", "restarts", "cycles", "on and off"],
+    ids=["warm-up", "stairs", "dwindling", "restarts", "cycles"],
 )
 def test_a_function_without_an_end_moves_once_an_update(factor):
     def build(optimizer):
@@ -166,3 +165,19 @@ def test_a_group_that_would_start_long_after_all_others_have_stopped_stays_froze
 def test_one_groups_early_floor_cuts_off_no_other_groups_decay():
     decaying, _ = rates_of_groups([lambda at: 0.1 ** (at // 800), lambda at: max(0.25, 1 - at / 100)])
     assert decaying[-1] < 0.5
+
+
+@pytest.mark.parametrize("batches", [1, 63])
+@pytest.mark.parametrize("decay", [lambda done: (1 - done) ** 2, lambda done: 0.5 + 0.5 * math.cos(math.pi * done)])
+def test_a_decay_by_epochs_ends_at_its_zero_though_its_formula_rises_again(decay, batches):
+    optimizer = torch.optim.SGD([torch.zeros(1)])
+    assert length_of(lr.LambdaLR(optimizer, lambda at: decay(at // batches / 3))) == 3 * batches
+
+
+@pytest.mark.parametrize("floor", [0, 0.1])
+def test_a_late_group_takes_no_cosine_past_its_end(floor):
+    def cosine(at):
+        return floor + (1 - floor) * (0.5 + 0.5 * math.cos(math.pi * at / 1000))
+
+    late, rates = rates_of_groups([lambda at: float(at >= 700), cosine], updates=100)
+    assert late[-1] and (rates.diff() < 0).all()

@@ -17,7 +17,6 @@ from skerry.trainer.joining import join, opened
 from skerry.trainer.run import Run
 from skerry.trainer.schedules import length_of
 
-MOST_STATED = 0.25  # of the run
 _NEEDED = {
     "gradient_accumulation_steps": (1, "The Trainer would read batches ahead, and skerry adds up batches itself"),
     "load_best_model_at_end": (False, "It would overwrite what came from other sites"),
@@ -36,7 +35,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
             raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
     loader, initial_values = trainer.get_train_dataloader(), trainer.set_initial_training_values
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
-    planned_steps = _steps_to_build_for(arguments, own_steps, opened(bundle).plan.training.steps)
+    own_steps, planned_steps = _lengths(arguments, own_steps, opened(bundle).plan.training.steps)
     ignores_length = arguments.lr_scheduler_type == "inverse_sqrt" and not 0 < arguments.warmup_steps < 1
     has_own_scheduler = trainer.lr_scheduler or not trainer.create_scheduler.__module__.startswith("transformers.")
 
@@ -75,11 +74,17 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
         return epochs.finish()
 
 
-def _steps_to_build_for(arguments: Any, own_steps: int, planned_steps: int | None) -> int | None:
-    """The run's, unless phases that are stated in the Trainer's steps would fill much of it. It is then stretched."""
-    settings = arguments.lr_scheduler_kwargs or {}
-    stated = arguments.warmup_steps + sum(settings.get(name) or 0 for name in ("num_stable_steps", "num_decay_steps"))
-    return None if planned_steps and planned_steps < min(own_steps, stated / MOST_STATED) else planned_steps
+def _lengths(arguments: Any, own_steps: int, planned_steps: int | None) -> tuple[int, int | None]:
+    """The Trainer's own steps, and the run's if the schedule is to be built for those.
+
+    It is not if phases that are stated in steps cannot have been meant for the run. It is then stretched.
+    """
+    settings, warm_up = arguments.lr_scheduler_kwargs or {}, int(arguments.warmup_steps)
+    stated = warm_up + (stable := settings.get("num_stable_steps") or 0) + (settings.get("num_decay_steps") or 0)
+    length = stated if stable else own_steps
+    if planned_steps and planned_steps < min(length, max(stated, 2 * warm_up)):
+        return length, None
+    return own_steps, planned_steps
 
 
 class _Course:

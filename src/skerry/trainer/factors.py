@@ -37,7 +37,8 @@ def span_of(given: Iterable[Factor]) -> Span | None:
         return None
     start = max((_start_of(factor, latest) for factor, end in ends if not end), default=0)
     goes_on = any(_value(factor, 2 * latest) for factor in factors)  # or a later start is meant never to come
-    length = PART * start if goes_on and 2 * start > latest else latest
+    is_late = start >= latest or (2 * start > latest and not any(end and _rises(factor, end) for factor, end in ends))
+    length = PART * start if goes_on and is_late else latest
 
     def is_unusable(step: int) -> bool:
         return any((value := _value(factor, step)) is None or value < 0 for factor in factors)
@@ -46,6 +47,11 @@ def span_of(given: Iterable[Factor]) -> Span | None:
         length = max(1, bisect_left(range(length), True, key=is_unusable) - 1)
     stops = [end for factor, end in ends if end and end < length and not _value(factor, end)]
     return Span(length, min(stops, default=None))
+
+
+def _rises(factor: Factor, end: int) -> bool:
+    """As a cosine does after its end, where its loop never meant to get."""
+    return any(value > (_value(factor, end) or 0) + 1e-9 for _, value in _glance(factor, end, end))
 
 
 def _start_of(factor: Factor, latest: int) -> int:
@@ -57,8 +63,7 @@ def _start_of(factor: Factor, latest: int) -> int:
 def _end_of(factor: Factor) -> int | None:
     """Where it reaches zero, stops being defined, or settles on its last floor after a gradual fall.
 
-    Not one that only dwindles until it underflows, drops in stairs, or is switched on and off.
-    One that starts again must stay at zero.
+    Not one that only dwindles until it underflows, or drops in stairs. One that starts again must stay at zero.
     """
     last, falls, has_restarted = 0.0, list[float](), False
     last_step, last_fall, has_rested = 0, 0, False
@@ -69,11 +74,9 @@ def _end_of(factor: Factor) -> int | None:
             break
         except Exception:
             return last_step if last_step and last > 1e-15 else None
-        is_gradual = len(falls) > LEAST_FALLS
         if now <= 0 < last and not (has_restarted and (_value(factor, step + 1) or 0) > 0):
-            if now < 0 or is_gradual or not any(value > 0 for _, value in _glance(factor, step, step)):
-                return step if last > 1e-15 else None
-        elif now >= last and is_gradual and not has_restarted:
+            return step if last > 1e-15 else None
+        if now >= last and len(falls) > LEAST_FALLS and not has_restarted:
             if now - last >= max(falls) / 2:
                 has_restarted = True
             elif max(falls[-2:]) <= 1e-14:  # the last fall alone may be one of rounding
