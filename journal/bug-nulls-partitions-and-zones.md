@@ -15,3 +15,5 @@ Copies that were made earlier are kept until a file changes.
 
 **Left.** If one Parquet file spells the word and another has nulls for it, those count as gaps, and the note on gaps counts them.
 Still refused, with no fix tried: a null in a column of lists, a `group` of UUIDs, seven decimals before a spaced offset, and Databricks' `_committed_` files.
+
+An independent test of the fix found that the partition of nulls was read as the class `""`. It is a null again (`test_a_null_partition_is_no_class`).

@@ -267,3 +267,8 @@ def test_a_file_that_spaces_divide_is_told_what_to_pass(tmp_path):
 def test_a_file_without_a_suffix_may_be_parquet_or_text(tmp_path):
     pyarrow.parquet.write_table(pa.table({"n": [1], "y": [0]}), tmp_path / "a")
     assert numbers(read(tmp_path, {"b": ["0;2;0"]}, "PAR1;n;y")) == [1, 2]
+
+
+def test_a_null_partition_is_no_class(tmp_path):
+    pyarrow.parquet.write_to_dataset(pa.table({"n": [1, 2, 3], "y": ["", "gear", None]}), tmp_path, ["y"])
+    assert numbers(read(tmp_path, {}, regression=False, classes=["", "gear"], missing="drop")) == [1, 2]

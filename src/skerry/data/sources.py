@@ -90,8 +90,8 @@ def _partitions(file: Path, batch: pa.RecordBatch) -> Iterator[tuple[str, Column
     own = set(map(column_key, batch.schema.names))
     for name, value in dict(part.split("=", 1) for part in file.parent.parts if "=" in part).items():
         if column_key(name := unquote(name)) not in own:
-            cell = "" if value == "__HIVE_DEFAULT_PARTITION__" else unquote(os.fsencode(value))
-            yield name, pa.repeat(cell, len(batch))
+            cell = None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(os.fsencode(value))
+            yield name, pa.repeat(pa.scalar(cell, pa.string()), len(batch))
 
 
 def _read_arrays(shown: Path, files: Mapping[str, Path]) -> Iterator[Chunk]:
