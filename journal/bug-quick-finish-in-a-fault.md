@@ -6,8 +6,9 @@
 
 **Cause.** After that order, the seal took such sites as down, and waited only two grace periods for them. That was documented, and two tests demanded it, while the check against the twin demanded the opposite.
 
-**Fix.** After any order, sites that answer but cannot score get the seal's long wait, if the candidate would not ship without them. `--give-up` ends it, as it ends the wait for a trainer to write the result.
+**Fix.** After that order, sites that answer but cannot score get the seal's long wait, if the candidate would not ship without them. `--give-up` ends it, as it ends the wait for a trainer to write the result.
 Mending often takes a restart, so the wait lasts ten minutes beyond the last answer of such a site. All seven seeds pass.
+A first version did so after any order. `test_troubled_fleet` then waited for a trainer that had hung since training, so a run that was only ended early keeps the short wait.
 
 **Tests.** `test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes`, and `test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart`.
 The two tests of the old promise keep their limits, and now give up first.

@@ -66,14 +66,12 @@ def test_nor_does_repeating_it_from_another_copy_of_the_bundle_end_aligning(proj
         assert not skerry_json("finish", observer)["quick"] and orders
 
 
-@pytest.mark.parametrize("sign", ["named", "no quorum", "silence", "one holds"])
+@pytest.mark.parametrize("sign", ["named", "no quorum", "one holds"])
 def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypatch, sign):
     project.provision()
     cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
 
     async def ask(site, request, kind):
-        if sign == "silence" and site:
-            raise Unreachable("no answer")
         orders.extend(filter(None, [request.order]))
         wait = {"is_stalled": sign == "named" and not site, "awaited": (1, 2) * (sign == "no quorum")}
         is_holding = sign == "one holds" and not site
@@ -100,3 +98,16 @@ def test_a_site_that_only_the_observer_reaches_gets_no_sound_site_excused(projec
     monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     skerry_json("finish", project.observer)
     assert {order.excused for order in orders} == {(0, 3)}
+
+
+def test_an_observer_that_reaches_only_some_sites_of_a_sound_cell_ends_the_passes(project, monkeypatch):
+    project.provision()
+    cutoff_s = project.bundle("north").plan.cutoff_s
+
+    async def ask(site, request, kind):
+        if site > 1:
+            raise Unreachable("no answer")
+        return FinishReply(cutoff_s, cutoff_s + 1, aligning=True)
+
+    monkeypatch.setattr("skerry.ops.finish.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
+    assert skerry_json("finish", project.observer)["quick"]

@@ -159,9 +159,9 @@ def _absent(replies: dict[int, FinishReply]) -> set[int]:
 
 
 def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
-    """Sites take a while to name that wait, so their answers are counted too."""
+    """Sites take a while to name that wait, so the cells in which a member has its quorum are counted too."""
     able = {site for site, reply in replies.items() if not reply.awaited}
-    cells = sum(len(able.intersection(cell)) >= majority(len(cell)) for cell in plan.cells)
+    cells = sum(not able.isdisjoint(cell) for cell in plan.cells)
     return cells < majority(len(plan.cells)) or any(reply.is_stalled for reply in replies.values())
 
 

@@ -4,7 +4,7 @@ The survey keeps any one site's clock or budget from ending aligning: nothing fo
 Judging waits for trainers that are scoring, and for any site whose score could turn the verdict round, either way:
 until the run's deadline, and for a least time beyond. It counts that time only while a quorum answers, and from the
 last progress. Surveys hand the total on, so that proposers which keep failing still come to an end.
-An order to finish shortens the wait for sites that are down. It does not drop the passes for sites that still run.
+A quick order shortens the wait for sites that are down. It does not drop the passes for sites that still run.
 """
 
 import asyncio
@@ -55,7 +55,7 @@ class Proposer:
         self._context, self._voter, self._is_hurried = context, voter, is_hurried
         self._total_weight, self._records = total_weight(records.values()), records
         self._time_left_s = time_left_s  # until the run's deadline
-        self._awaits_mending = awaits_mending  # an order has ended that wait, and has not given the passes up
+        self._awaits_mending = awaits_mending  # an order has closed aligning, and has not given the passes up
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it

@@ -183,7 +183,7 @@ class Sealing:
             self._records,
             partial(self._is_hurried, self._order.quick.is_set(), self.began_at),
             self._time_left_s,
-            lambda: context.peers.standing.has_order and not self._order.gives_up.is_set(),
+            lambda: self._order.quick.is_set() and not self._order.gives_up.is_set(),
         )
         context.tasks.spawn(self._probe_at_last())
         order = proposers(context.plan)
