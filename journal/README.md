@@ -663,7 +663,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Planning spoiled a part that all of a task's models share](bug-planning-spoils-a-shared-part.md)
 - [Dropout in a first layer got a parent refused](bug-dropout-taken-for-a-jolt.md)
 - [A class that was saved as null was dropped, and four forms of files had no remedy](bug-nulls-partitions-and-zones.md)
-- [A test waited for an event that a sound site need not log](bug-test-waits-for-an-overtaken-site.md)
+- [A site that the seal overtook never logged `aligned`](bug-overtaken-site-logs-no-end.md)
 - [A BatchNorm that one site had frozen broke the passes](bug-frozen-batchnorm-breaks-passes.md)
 - [A sampler whose indexes are a tensor withheld no row](bug-tensor-indexes-withhold-nothing.md)
 - [A raw parent passed `doctor`, and was refused in mid-run](bug-raw-parent-tried-at-the-wrong-times.md)

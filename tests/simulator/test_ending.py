@@ -319,3 +319,14 @@ def test_a_cell_that_is_skipped_and_comes_back_costs_no_sketched_passes():
 
 def test_a_disk_that_was_full_in_a_handover_does_not_make_the_sites_link_slow():
     assert not healing.run_seed(33000423)[0].broken
+
+
+def test_a_site_that_the_seal_overtakes_still_logs_the_end_of_the_passes():
+    with fleet_of(True, 2) as (fleet, trouble):
+        make_passes(fleet, planned_passes(fleet.plan) - 2)
+        resume = trouble.pause(3)
+        assert fleet.run_until(lambda: fleet.events("sealed"), DAY_S)
+        resume()
+        run_to(fleet, "finished", site=3)
+        (event,) = fleet.events("aligned", 3)
+        assert event.fields["passes"] >= shipped(fleet) > 0

@@ -46,9 +46,7 @@ def test_all_sites_end_on_one_correction_that_the_loop_has_shaped_too(sites):
     assert correction.passes > 0
     assert correction.loss_after <= correction.loss_before
     assert {site.name for site in (sites[0], *sites[2:])} <= set(correction.shaped_by)
-    # A site that is a moment behind hears from the seal that the passes are over, and logs no `aligned`.
-    made = [event["passes"] for site in sites for event in site.events("aligned")]
-    assert 2 * len(made) > len(sites) and min(made) >= correction.passes
+    assert sites[2].wait_for("aligned")["passes"] >= correction.passes
 
 
 def test_an_average_that_has_rotted_is_written_again_before_the_trainer_uses_it(sites):

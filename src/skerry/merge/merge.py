@@ -129,6 +129,8 @@ class Merge:
         context.peers.share_standing(replace(context.peers.standing, averaged=True), Purpose.SPREAD)
         seal = await self.sealing.run(decisions, lambda: self._align(average, decisions))
         assert self.align
+        if self.align.status() and not self._assessor.outcome:  # the seal came before the site's own end of the passes
+            context.emit("aligned", passes=seal.passes, cut_short=seal.cut_short)
         self.align.stop()
         if self.align.visits:
             self.align.visits.clear_away()
