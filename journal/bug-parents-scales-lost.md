@@ -44,3 +44,5 @@ It had been exempt too. These are a fault's recall after 256 steps of the defaul
 | 400 | 4.9 | 76 to 77 | 19 | 0 |
 
 So with a GroupNorm and the default optimizer, a step over 0.5 is refused (the cases `Grouped` of that test). A BatchNorm deeper in the model, and a task's own optimizer, were not measured.
+
+An independent test found that this refused a sound convolution whose GroupNorm has one channel in each group, which does take the step out. That is exempt again (`test_a_norm_of_each_channel_takes_out_a_jolt`).

@@ -3,6 +3,7 @@
 import math
 from contextlib import nullcontext
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -221,3 +222,17 @@ def test_it_is_told_from_spikes_by_whether_the_old_readings_are_left(draw, share
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a stormy month")
 def test_a_unit_that_is_four_times_smaller_is_noticed():
     assert are_stale(4 * (given := torch.tensor([[2.0], [9.0]]).numpy()), given)
+
+
+def test_a_norm_of_each_channel_takes_out_a_jolt(tmp_path):
+    def build():
+        return nn.Sequential(nn.Conv1d(2, 8, 3), nn.GroupNorm(8, 8), nn.ReLU(), nn.Flatten(), nn.Linear(112, 2))
+
+    torch.manual_seed(0)
+    labels = torch.arange(512) % 2
+    data = Rows(100 + torch.randn(512, 2, 16) + 3 * labels[:, None, None] * torch.arange(16).sin(), labels)
+    save_file(build().state_dict(), path := tmp_path / "old.safetensors")
+    (task := task_of(has_rows=False))._module.build_model = build
+    model = initial_model(task, 0, path)
+    with patch("skerry.trainer.proof._Trials.trails_a_new_model", return_value=False):
+        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)

@@ -237,8 +237,9 @@ class _Trials:
         model, batch = copy.deepcopy(self.models["scaled"]), self._batches["scaled"][0]
         layers = [each for each in model.modules() if [*each.parameters(recurse=False)]]
         norms = [each for each in layers if isinstance(each, NORMS)]
-        if self._has_r2 or any(self._task.build_optimizer or not isinstance(each, nn.GroupNorm) for each in norms):
-            return False  # a BatchNorm takes out a jolt
+        are_grouped = all(isinstance(each, nn.GroupNorm) and each.num_groups < each.num_channels for each in norms)
+        if self._has_r2 or (norms and (self._task.build_optimizer or not are_grouped)):
+            return False  # a norm of each channel by itself takes out a jolt
         calls: list[tuple[nn.Module, Tensor]] = []
         for each in layers:
             each.register_forward_pre_hook(lambda layer, args: calls.extend((layer, x) for x in floats_in(args)))
