@@ -587,6 +587,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
 - [A class that no made row reached was not kept](bug-unreached-class-taken-for-spare.md)
 - [A new unit went unnoticed in a column that mostly reads 0](bug-new-unit-in-a-resting-column.md)
+- [`verify` passed a fault that had lost 10 points](bug-verify-passes-a-fall-on-few-rows.md)
 - [A warm month forgets the cold](bug-warm-month-forgets-the-cold.md)
 - [A poor site's class was unlearned](bug-poor-site-drops-out.md)
 - [Quantisation-aware training that began in floats could not start](bug-qat-that-begins-in-floats.md)

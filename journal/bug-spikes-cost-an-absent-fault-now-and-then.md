@@ -30,6 +30,7 @@ On real nodes, from the parents of 30 of those runs:
 | --- | --- | --- | --- |
 | Before, in the 18 runs whose lines were kept | 97.0, 86.4 | 99.3, 98.4 | 98.0, 96.5 |
 | **Shipped:** a fifth, 16, and a quarter of the goal | 99.3, 99.1 | 99.1, 97.5 | 95.9, 90.1 |
+| That, from 12 fresh parents at 9f7d3ebf | 99.4, 99.1 | 99.0, 97.1 | 96.5, 94.8 |
 
 At one site, over four seeds, spikes at 7 spreads had left a fault at 3 spreads a recall of 88, and spikes in a fifth of the rows had left a new fault 71. With shares of an eighth and a quarter, those are 95 to 97 and 83 to 85.
 

@@ -128,6 +128,14 @@ def test_a_model_that_is_no_worse_is_hardly_ever_failed_by_chance(classes, sites
     assert failed_share(classes, sites, rows, 5, 0) <= 0.02
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that is 2.6 standard errors beyond the bound, for 2.7")
+def test_a_fault_that_loses_16_of_its_112_rows_is_a_setback():
+    others = (Line(name, 1000, 100.0, 100.0, 100.0, 0.0) for name in "02")
+    classes = Line("1", 112, 85.7, 85.7, 100.0, 16 / 16**0.5), *others
+    sites = {"sites": (), "sites_beside_parent": 0, "sites_behind_parent": 0}
+    assert setbacks(Scorecard(site_metric=ACCURACY, classes=classes, unjudged=Unjudged(), **sites))
+
+
 def test_many_small_sites_show_together_what_none_can_show_alone():
     assert failed_share(0, 96, 40, 0, 8) > 0.95
 
