@@ -214,6 +214,22 @@ def test_an_order_that_came_in_aligning_leaves_trainers_time_to_start_and_score(
         )
 
 
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_quick_order_without_trainers_ends_by_itself_or_sooner_after_giving_up(gives_up):
+    with sealing(4, duration_s=20 * HOUR_S) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        for site in range(4):
+            trouble.break_trainer(site)
+        restart(trouble, range(4))
+        fleet.run_for(60)
+        give_order(fleet, 0, fleet.cutoff_s, quick=True)
+        assert not fleet.run_until(lambda: fleet.finals, (planned_s := fleet.plan.align.duration_s) / 2)
+        if gives_up:
+            give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
+        assert fleet.run_until(lambda: fleet.finals, planned_s * (0.25 if gives_up else 0.75))
+        assert sealed_passes(fleet) == [] and final(fleet).cut_short == UNSCORED
+
+
 @pytest.mark.parametrize("fault", ["trainers fail", "trainers hang", "full disks"])
 def test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart(fault):
     with sealing(5, 5, duration_s=4 * HOUR_S) as (fleet, trouble):
