@@ -37,9 +37,9 @@ class Fault:
             stack.enter_context(weight.register_hook(lambda gradient: gradient * self.factor))
         return stack
 
-    def pass_loss(self, gradients, batch, sound=TaskGradients._loss):
+    def pass_loss(self, gradients, batch, present=(), sound=TaskGradients._loss):
         """Of withheld rows too, and in the seal."""
-        return sound(gradients, batch) * (self._loss_factor if self._is_due(gradients) else 1)
+        return sound(gradients, batch, present) * (self._loss_factor if self._is_due(gradients) else 1)
 
     def train_until(self, site, progress, sound=Site.train_until):
         if site.index or progress <= self.onset:

@@ -76,6 +76,7 @@ def is_better_unscaled(
     batches: Sequence[Any],
     most_s: float = LEAST_TRIAL_S,
     in_loop: nn.Module | None = None,
+    *,
     has_begun: Callable[[], bool] = lambda: False,
 ) -> bool:
     """`model` is converted, and is left as it is. Raises `BadInput` if it trains badly either way.
