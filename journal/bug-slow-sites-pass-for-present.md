@@ -14,6 +14,8 @@ A faded link did the same. `verify` passed, and nothing was cut short.
 - A member with classes of its own that has once missed a step is awaited by every owner from then on, for as long as the passes would be held for it. That time counts as a hold, so it takes no passes. Afterwards, a slow one counts as absent.
 - A member that reaches no majority of its cell counts as absent, and does not end a hold. One that reached only one mate for 25 s had been declared back on that mate's word: 82.0 and 85.9 for 93.8.
 
+At first the slow member was named only late in a visit. A tester's `finish` missed that moment, and ended the passes at 22 of 172. An owner that has waited for it now names it through its next visit too.
+
 We did not hold the baton for a slow member, as for an absent one. It is ready at once, and would be late again.
 
 On real nodes, one run each: the disk that fills in whole passes now gives 94.1, and the site with one mate 91.7. The disk that is full for 60 s, until after the deadline, gives 91.1.

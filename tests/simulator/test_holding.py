@@ -236,6 +236,9 @@ def test_a_slow_member_that_sets_the_pace_of_whole_passes_is_named_and_can_be_ex
         while PACED not in waits(fleet):
             fleet.run_for(5)
             assert not fleet.events("aligned")
+        for _ in range(20):  # about a lap
+            fleet.run_for(4)
+            assert PACED in waits(fleet)
         give_order(fleet, 0, fleet.cutoff_s, excused=(site,))
         began_s, passes = fleet.now_s, fleet.annals.passes_of(site)
         run_to(fleet, "aligned")

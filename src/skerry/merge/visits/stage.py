@@ -106,6 +106,7 @@ class Visits:
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = self._has_lagged = False  # in the visit before the last, and in any
+        self._was_paced = set[int]()  # `Visit.paced` of the visit before the last
         self._moved_at = math.inf  # when it was ready, or its last roll call or visit began
         self._apart: set[int] = set()  # members that are down for this site, and have answered another's roll call
         self._retreats = 0  # that it has logged
@@ -157,9 +158,8 @@ class Visits:
         context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
         if (awaited := self._desk.awaited()) is not None:
             found.append(Waiting(awaited, context.names([context.me])))
-        if self._visit and self._is_working() and now() - self._moved_at > absences.LAGGING * course.visit_s:
-            paced = [site for site in self._visit.roster.awaited if site in self._calls.awaited()]
-            found.append(Waiting(PACED, context.names(paced)) if paced else None)
+        if self._visit and (paced := (self._was_paced | self._visit.paced).intersection(self._visit.roster.awaited)):
+            found.append(Waiting(PACED, context.names(sorted(paced))))
         if rules.idle_laps(course) and not self._is_closing:
             what = "write the result of" if course.closings or course.is_ordered else "go on with"
             unable = context.names([context.me] * (not self._writer.is_able))
@@ -304,6 +304,7 @@ class Visits:
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
+        self._was_paced = self._visit.paced if self._visit else set()
         self._was_awaited = not self._is_ready()
         if roster.caller != context.me:
             self._apart = {site for site in roster.line if not context.peers.is_up(site)}

@@ -101,6 +101,7 @@ class Visit:
         self.is_passed, self.owned = False, 0.0  # the share of the model
         self.has_failed = has_failed  # to give a gradient, when its trainer was last asked
         self._fetched_at = dict[int, float]()  # the states of each lot that it was dealt, or infinity until then
+        self.paced = set[int]()  # awaited senders, without which the site's steps would have been taken sooner
         self._unasked = 1.0  # the share of its gradient
 
     @property
@@ -310,8 +311,12 @@ class Visit:
             if so_far():
                 tell()
 
+        async def most() -> None:
+            await self._calls.most(weights, MOST_GRADIENTS, may_hurry=may_hurry)
+            self.paced.update(site for site in roster.awaited if not tasks[site].done())
+
         try:
-            await asyncio.gather(tell_early(), self._calls.most(weights, MOST_GRADIENTS, may_hurry=may_hurry))
+            await asyncio.gather(tell_early(), most())
             tell()
             sent = so_far()
         finally:
