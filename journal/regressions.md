@@ -1,6 +1,6 @@
 # The last tenths of `loads` and `wakes` (bug 123)
 
-**Decision:** the momentum of matrices rises from 0.85 to 0.97 over a long first attempt without a parent. The miss is open.
+**Decision:** the momentum stays at 0.92. One that rises is kept as `experiments/whole/momentum.patch`. The miss is open.
 
 ## The problem
 

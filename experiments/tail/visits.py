@@ -1,25 +1,25 @@
 """The learning simulator's whole passes in one process, with other steps. Members measure no fits, which saves time.
 
-    python -m experiments.tail.visits "task=experiments.workloads.loads_quarter sites=600 budget=5 turns=whole" late=.92
+    python -m experiments.tail.visits "task=experiments.workloads.loads_quarter sites=600 budget=5 turns=whole" late=.97
 
-The momentum goes from `early` to `late`. journal/regressions.md and journal/long-tail-in-passes.md have past runs.
+journal/regressions.md has past runs.
 """
 
 import sys
 from collections import defaultdict
 
 import numpy as np
+from msgspec.structs import replace
 
-from skerry.formats.whole import StepSettings
 from skerry.learning.simulate import aligning
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
 from skerry.learning.simulate.whole import passes
 from skerry.learning.whole import task_source
-from skerry.whole import pace, steps
+from skerry.whole import steps
 from skerry.whole.blocks import spread
 
-X = {"variate": 0.0, "early": 0.85, "late": 0.97}
+X = {"variate": 0.0, "early": 0.92, "late": 0.92}
 X |= {name: float(value) for name, value in (each.split("=") for each in sys.argv[2:])}
 NOW, USUAL, COSINES = {}, defaultdict(dict), defaultdict(list)
 
@@ -31,8 +31,9 @@ class Run(passes._Run):
 
 
 class Muon(steps.Muon):
-    def _direction(self, total, now):
-        """A control `variate` removes what a cell's past totals had alone."""
+    def _direction(self, total):
+        """The momentum goes from `early` to `late`. A control `variate` removes what a cell's past totals had alone."""
+        self.settings = replace(self.settings, momentum=X["early"] + NOW["progress"] * (X["late"] - X["early"]))
         if X["variate"]:
             usual, total = USUAL[self.block.number], total / np.float32(spread(total))
             own = usual.setdefault(NOW["cell"], np.zeros_like(total))
@@ -40,7 +41,7 @@ class Muon(steps.Muon):
             COSINES[int(4 * NOW["progress"])].append(float((total * apart).mean()) / (spread(apart) or 1))
             own += 0.3 * (total - own)
             total -= X["variate"] * apart
-        return super()._direction(total, now)
+        return super()._direction(total)
 
 
 def report(found):
@@ -52,7 +53,6 @@ def report(found):
 
 if __name__ == "__main__":
     use_one_core()
-    pace.FIRST_HASTE, pace.LAST_HASTE = ((1 - X[each]) / (1 - StepSettings().momentum) for each in ("early", "late"))
     aligning._Run.hear = lambda run, correction, **_: report(run._scores(run.own.corrected(correction)))
     passes._Run, steps.Muon, task_source.task_fit = Run, Muon, lambda *_: None
     run(trial_of(next(grid(sys.argv[1]))))

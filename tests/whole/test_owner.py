@@ -227,14 +227,3 @@ def test_wrong_numbers_under_a_right_checksum_are_refused_or_leave_finite_weight
             assert np.isfinite(View.first(block).changed(change).weights).all()
             refused -= 1
     assert 20 < refused < 90
-
-
-def test_a_matrix_follows_a_new_gradient_as_fast_as_the_pace_says():
-    def turned(haste):
-        state = State(BLOCK, SETTINGS)
-        for gradient in (*[noise(3)] * 30, *[-noise(3)] * 8):
-            before = state.weights.copy()
-            state.rule.step(state.weights, gradient, Pace(1, haste=haste))
-        return np.vdot(state.weights - before, noise(3)) > 0
-
-    assert turned(1.875) and not turned(0.375)

@@ -4,9 +4,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from skerry.formats.whole import PaceSettings, WholeSettings
+from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import ClassMix
-from skerry.whole.pace import Attempt
 from skerry.whole.steering import Loss, Reading, Steering, steer
 
 SETTINGS, CELLS, MEMBERS, VISITS = WholeSettings(), 10, 8, 700
@@ -51,24 +50,6 @@ def test_the_rate_rises_and_falls_and_only_overfitting_brings_much_decay():
     assert decay_of(with_losses(falling, overfit=1.03)) == decay_of(sound)
     assert sound[-1].is_falling and sound[-1].loss < 0.2 and sound[-1].average_loss == pytest.approx(30)
     assert not with_losses(lambda *_: 1.0)[-1].is_falling
-
-
-def test_the_momentum_rises_over_a_long_run_but_stays_for_a_good_start_or_few_visits():
-    def momentum(pace):
-        return 1 - pace.haste * (1 - SETTINGS.step.momentum)
-
-    rising = [momentum(each.pace) for each in with_losses(falling)]
-    assert rising == sorted(rising) and (rising[0], rising[-1]) == pytest.approx((0.85, 0.97), abs=0.001)
-    retreated = with_losses(lambda _, rate: 0.1 + rate**2, average=0.2)[-1].pace
-    parents, few = (
-        Attempt().pace(PaceSettings(has_parent=has_parent), 1, 0.9, share)
-        for has_parent, share in ((True, 1 / VISITS), (False, 1 / 300))
-    )
-    assert retreated.haste == parents.haste == few.haste == 1
-
-
-def test_a_steering_that_was_stored_without_a_haste_keeps_its_momentum():
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode([[0.5, 0.01, False]]), type=Steering).pace == (0.5, 0.01, 0, 1)
 
 
 def test_withheld_rows_that_were_always_harder_bring_no_decay():

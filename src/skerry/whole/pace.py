@@ -15,7 +15,6 @@ from skerry.whole.steps import Pace
 FEWEST_VISITS = 650  # fewer get only their share of the decay, since their steps could not make up for more
 PARENTS_VISITS = 300  # for which `parents_share` holds. Fewer take longer steps: journal/bug-124-few-passes.md
 EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
-FIRST_HASTE, LAST_HASTE = 1.875, 0.375  # a momentum of 0.92 goes from 0.85 to 0.97: journal/regressions.md
 RETREAT_VISITS = 3  # since a block may miss one
 
 
@@ -40,14 +39,7 @@ class Attempt(Struct, frozen=True, array_like=True):
         done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(caution, self.number)
         rate = first * max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
-        decay = min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area)
-        return Pace(boldness * rate, decay, haste=1.0 if settings.has_parent or self.number else _haste(done, share))
-
-
-def _haste(done: float, share: float) -> float:
-    """Gradients soon go stale at first, and later differ mostly by their cells. A short run has no time to wait."""
-    length = min(1.0, max(0.0, 2 - FEWEST_VISITS * share))
-    return 1 + length * (FIRST_HASTE + min(1.0, done) * (LAST_HASTE - FIRST_HASTE) - 1)
+        return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
 
 
 def are_unlike(overfit: Losses) -> bool:

@@ -25,7 +25,6 @@ class Pace(NamedTuple):
     rate: float  # the share of the settings' rates
     decay: float = 0.0  # the share of each matrix that this step removes
     retreats: bool = False  # to the base, in place of a step
-    haste: float = 1.0  # how fast a matrix's momentum forgets, against the settings
 
 
 class Rule(ABC):
@@ -53,9 +52,9 @@ class Rule(ABC):
     def _zeros(self, columns: int | None = None) -> Values:
         return np.zeros((self.block.shape[0], columns or self.block.shape[1]), np.float32)
 
-    def _with_momentum(self, total: Values, rows: Flags | slice = slice(None), haste: float = 1.0) -> Values:
+    def _with_momentum(self, total: Values, rows: Flags | slice = slice(None)) -> Values:
         momentum, settings = self.state["momentum"], self.settings
-        momentum[rows] += min(1.0, haste * (1 - settings.momentum)) * (total - momentum[rows])
+        momentum[rows] += (1 - settings.momentum) * (total - momentum[rows])
         return np.asarray(momentum[rows] + settings.fresh * (total - momentum[rows]))
 
 
@@ -70,7 +69,7 @@ class Muon(Rule):
         self.state["momentum"] = self._zeros()
 
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
-        step, settings, (outputs, inputs) = self._direction(total, pace), self.settings, self.block.pieces[0].shape
+        step, settings, (outputs, inputs) = self._direction(total), self.settings, self.block.pieces[0].shape
         aspect = min(max(inputs / outputs, 1 / settings.most_aspect), settings.most_aspect)
         rate = settings.rate * (settings.end_share if self.block.fineness > 1 else aspect)
         weights *= 1 - pace.decay
@@ -81,8 +80,8 @@ class Muon(Rule):
     def steep(self) -> Values:
         return self.state["momentum"]
 
-    def _direction(self, total: Values, pace: Pace) -> Values:
-        step = orthogonal(self._with_momentum(total / np.float32(spread(total) + TINY), haste=pace.haste))
+    def _direction(self, total: Values) -> Values:
+        step = orthogonal(self._with_momentum(total / np.float32(spread(total) + TINY)))
         lengths = np.sqrt(np.vecdot(step, step))[:, None]
         return np.asarray(step / np.maximum(lengths, SHORTEST_ROW * spread(lengths) + TINY))
 
