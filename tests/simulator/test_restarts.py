@@ -1,5 +1,7 @@
 """Restarts and resets that go on and on cost time, and no more bytes than the bill has."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from simulator.faults import Trouble
@@ -52,12 +54,24 @@ def test_a_fleet_whose_connections_keep_breaking_has_the_bytes_to_finish_once_th
         assert contributors(fleet)
 
 
-def test_a_site_names_the_pause_that_outlasts_its_broken_connections():
+@contextmanager
+def after_broken_connections():
     small = {"parameters": 83_000, "budget_models": 3, "precision": 6, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
     with story(6, duration_s=200, passes=None, **small) as (fleet, trouble):
         heal = trouble.add_noise(Noise(lost=0.3))
         fleet.run_for(600)
         heal()
+        yield fleet
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pause follows the length of the trouble")
+def test_a_fleet_goes_on_within_a_minute_of_its_connections_holding_again():
+    with after_broken_connections() as fleet:
+        assert fleet.run_until(lambda: fleet.events("decided"), 60)
+
+
+def test_a_site_names_the_pause_that_outlasts_its_broken_connections():
+    with after_broken_connections() as fleet:
         fleet.run_for(10)
         waits = [status(fleet, site).waiting for site in range(6)]
         assert all(each[0].what == "a quorum of its cell" for each in waits)
