@@ -682,3 +682,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A site still reports its loss on a few steering rows](few-steering-rows.md)
 - [A large stream is not read at several places at once](streams-at-several-places.md)
 - [One slow clock held up a salvage](bug-slow-clock-holds-a-salvage.md)
+- [A decay by epochs climbed again from its floor](bug-decay-by-epochs-climbs-from-its-floor.md)

@@ -10,4 +10,6 @@
 
 **Not chosen.** Doing so always. A user who sets `steps` may have written a warm-up for them and left the epochs alone, and would lose it, or stay in it.
 
-**Test.** `test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run`. **Cost:** a warm-up that was meant to take over half of `steps` shrinks, unless it is given as a share.
+**Test.** `test_a_warm_up_in_the_trainers_steps_does_not_fill_a_shorter_run`. A second independent test found that a warm-up given as a share was left out of the phases' length, so the decay never came. It now counts, which `test_a_warm_up_that_is_a_share_leaves_the_decay_in_the_run` shows.
+
+**Cost:** a warm-up that was meant to take over half of `steps` shrinks, unless it is given as a share.

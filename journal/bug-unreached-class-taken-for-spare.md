@@ -13,13 +13,13 @@
 | Only a code that is added shows it, and no row is moved | 93, 81 | 84, 80 |
 | That code enters by `einsum`, and rows are moved | 83, 80 | 100, 100 |
 
-**Tests:** `test_a_fault_is_kept_although_no_made_row_reaches_it` and the next in `tests/learning/test_retention.py`.
+**Tests:** `test_a_recorded_fault_is_kept_although_no_made_row_reaches_it` and the next in `tests/learning/test_retention.py`.
 
 **Cost.** Steps stay slow for as long as such a class is scarce.
 
-## After a plain file
+## After a plain file: tried and undone
 
-A plain file has no record, so its class still passed for spare. Now any class without rows is held on real rows if the parent has no record at all. Futile tries end only the making of rows, and such a class takes none of the others' weight.
+A plain file has no record, so its class still passes for spare. 24096c83 held any class without rows on real rows if the parent had no record at all. It is kept as `experiments/forgetting/plain-file.patch`.
 
 | One run each | Before | After |
 | --- | --- | --- |
@@ -28,8 +28,7 @@ A plain file has no record, so its class still passed for spare. Now any class w
 | A new class in that output, at one site of four, on two seeds: balanced accuracy | 77.2, 77.1 | 77.2, 76.7 |
 | The same without gossip | 71.9, 71.9 | 72.2, 72.1 |
 
-**Cost.** After a plain file with an output that has no rows, a step of a small model takes twice as long. Making rows for it throughout took four times as long, and gained nothing.
-`test_a_spare_output_soon_costs_no_more_work` therefore has a recorded parent now, and the test after it covers the plain one.
+**Why it was undone.** An independent test gave it a plain file with 32 outputs for 8 classes. It shipped 83.0 and 81.7, for 86.4 and 86.9 before, and `verify` passed. Runs that time bounds made 40% fewer steps, and lost 2 to 3 points.
+`test_a_spare_output_soon_costs_no_more_work` had been changed to allow for that. The fix also only put the loss off by a month, since that month's model records no rows of the class.
 
-**Left.** That month's model records no rows of the class, so in the next month it passes for spare. The record would have to say that it began with a plain file, which changes plans and manifests.
-Holding every output without rows would slow each fleet that lists a fault it has never had. And nothing can check such a class, so `verify` says that nothing is known of it.
+**Untried.** Holding such a class only where the parent's odds of it are not tiny. A record that says that it began with a plain file, which changes plans and manifests.

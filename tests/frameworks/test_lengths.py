@@ -227,6 +227,13 @@ def test_the_trainers_phases_span_the_run_whatever_its_epochs_are(site, tmp_path
     assert rates[3] < 1 and set(rates[4:25]) == {1} and 0 < rates[-1] < 0.02
 
 
+def test_a_warm_up_that_is_a_share_leaves_the_decay_in_the_run(site, tmp_path):
+    phases = {"num_stable_steps": 800, "num_decay_steps": 100}
+    settings = {"lr_scheduler_type": "warmup_stable_decay", "lr_scheduler_kwargs": phases, "warmup_steps": 0.1}
+    _, rates = train(site, tmp_path, max_steps=1000, **settings)
+    assert rates[3] < 1 and set(rates[4:37]) == {1} and 0 < rates[-1] < 0.2
+
+
 def test_the_trainers_shares_of_the_steps_are_of_the_runs(site, tmp_path):
     assert len(train(site, tmp_path, logging_steps=0.25)[1]) == 4
 

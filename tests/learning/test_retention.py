@@ -3,7 +3,6 @@
 import copy
 import pickle
 from functools import cache
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,7 +12,7 @@ from torch.nn import functional
 
 from skerry.formats.lineage import Inheritance, Taught
 from skerry.learning.recipe import Recipe
-from skerry.learning.retention import keeper, made_rows
+from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
 from skerry.tasks.conversion import convert, readings_of
 from skerry.tasks.loading import FleetInfo
@@ -22,7 +21,6 @@ from skerry.workloads import vibration
 
 STEPS, ROWS = 300, 30_000
 LAST_MONTH, THIS_MONTH = (0.05, 0.05, 0.05, 0), (0, 0.05, 0, 0.05)  # the shares of four faults
-RECORD = Taught((0.85, *LAST_MONTH), (25_000, 1500, 1500, 1500, 0))
 
 
 class Codes(nn.Module):
@@ -134,17 +132,8 @@ def test_a_new_fault_is_learned_as_well_as_without_keeping(kind):
 
 @pytest.mark.parametrize("kind", ["classes", "flags", "embeddings"])
 def test_a_spare_output_soon_costs_no_more_work(kind):
-    kept = vars(model := child_of(parent_of(kind)))["_skerry_keeper"]
-    kept.census = Census(ROWS, 1, Taught(RECORD.shares[kind == "flags" :], RECORD.rows[kind == "flags" :]))
-    train(model, kind, LAST_MONTH, 60)
-    assert kept.state_dict()["steps"] < 20
-
-
-@pytest.mark.parametrize("kind", ["classes", "flags", "embeddings"])
-def test_without_a_record_it_is_held_but_soon_no_more_rows_are_made(kind):
-    with mock.patch.object(made_rows, "make_rows", wraps=made_rows.make_rows) as making:
-        model = train(child_of(parent_of(kind)), kind, LAST_MONTH, 60)
-    assert making.call_count <= 3 and vars(model)["_skerry_keeper"].state_dict()["steps"] > 50
+    model = train(child_of(parent_of(kind)), kind, LAST_MONTH, 60)
+    assert vars(model)["_skerry_keeper"].state_dict()["steps"] < 20
 
 
 def test_a_fault_that_looks_like_another_is_kept():
@@ -382,15 +371,13 @@ def test_healthy_rows_with_such_spikes_raise_no_alarm():
     assert (model(rows).argmax(1) == 0).float().mean() > 0.9
 
 
-AFTER_A_PLAIN_FILE = pytest.param(
-    Taught((0.9, *THIS_MONTH), (27_000, 0, 1500, 0, 1500)),
-    id="later",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it seems spare"),
+UNRECORDED = pytest.param(
+    Taught(), id="plain", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it seems spare")
 )
 
 
-@pytest.mark.parametrize("taught", [RECORD, pytest.param(Taught(), id="plain"), AFTER_A_PLAIN_FILE])
-def test_a_fault_is_kept_although_no_made_row_reaches_it(monkeypatch, taught):
+@pytest.mark.parametrize("taught", [Taught((0.85, *LAST_MONTH), (25_000, 1500, 1500, 1500, 0)), UNRECORDED])
+def test_a_recorded_fault_is_kept_although_no_made_row_reaches_it(monkeypatch, taught):
     monkeypatch.setattr("skerry.learning.retention.made_rows.STEPS", 0)
     model = child_of(parent := parent_of("classes"))
     vars(model)["_skerry_keeper"].census = Census(ROWS, 1, taught)

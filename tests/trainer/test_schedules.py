@@ -181,3 +181,15 @@ def test_a_late_group_takes_no_cosine_past_its_end(floor):
 
     late, rates = rates_of_groups([lambda at: float(at >= 700), cosine], updates=100)
     assert late[-1] and (rates.diff() < 0).all()
+
+
+@pytest.mark.parametrize(("epochs", "batches"), [(3, 1), (3, 63), (5, 63), (40, 25)])
+@pytest.mark.parametrize("decay", [lambda done: (1 - done) ** 2, lambda done: 0.5 + 0.5 * math.cos(math.pi * done)])
+def test_a_decay_by_epochs_ends_at_its_floor_too(decay, epochs, batches):
+    scheduler = lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: 0.01 + 0.99 * decay(at // batches / epochs))
+    assert length_of(scheduler) == epochs * batches
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stairs are not symmetric")
+def test_a_decay_that_turns_between_two_epochs_ends_at_its_floor():
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: (1 - at // 63 / 4.3) ** 2)) == 4 * 63

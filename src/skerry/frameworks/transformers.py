@@ -81,6 +81,8 @@ def _lengths(arguments: Any, own_steps: int, planned_steps: int | None) -> tuple
     """
     settings, warm_up = arguments.lr_scheduler_kwargs or {}, int(arguments.warmup_steps)
     stated = warm_up + (stable := settings.get("num_stable_steps") or 0) + (settings.get("num_decay_steps") or 0)
+    if stable and not warm_up:  # it may be a share of all steps
+        stated = round(stated / (1 - arguments.warmup_steps))
     length = stated if stable else own_steps
     if planned_steps and planned_steps < min(length, max(stated, 2 * warm_up)):
         return length, None

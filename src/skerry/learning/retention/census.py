@@ -44,11 +44,6 @@ class Census:
         return np.asarray(self._old[1] >= FEW_ROWS)
 
     @property
-    def is_untold(self) -> NDArray[np.bool_]:
-        """Neither a record nor a row says whether the parent knows the class."""
-        return np.asarray(~self.has_rows & (self._taught.size == 0))
-
-    @property
     def _old(self) -> NDArray[np.float64]:
         return np.pad(self._taught, [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
 

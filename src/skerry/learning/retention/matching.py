@@ -45,9 +45,9 @@ class Matching:
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
         census.count(_summed(marks), truths.shape[0] * truths.shape[1])
-        is_scarce = census.scarce & self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
-        is_sought = is_scarce & (self._stock.may_be_known | census.was_learned)  # by made rows
-        if not (is_kept := is_sought | (is_scarce & census.is_untold)).any():
+        may_be_known = self._stock.may_be_known | census.was_learned
+        may_be_known &= self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
+        if not (is_kept := census.scarce & may_be_known).any():
             return None
         real, truths = rows[torch.arange(min(MOST_ROWS, rows.count))], truths[:MOST_ROWS]
         twin.follow_scales()
@@ -55,8 +55,7 @@ class Matching:
             logits = reading.logits(twin.parent(real))
         if not (self._has_classes or reading.is_decided(logits)):
             return None
-        weights = is_kept * weight / np.where(is_sought, is_sought.sum(), is_kept.sum()) ** 0.5
-        return self._losses(real, truths, reading.odds(logits), is_sought, torch.from_numpy(weights).to(logits))
+        return self._losses(real, truths, reading.odds(logits), is_kept, weight / is_kept.sum() ** 0.5)
 
     def _marks(self, labels: Tensor, truths: Tensor) -> Tensor:
         """A row counts for a column wherever its label is above the least. So a target that varies is never scarce."""
@@ -66,16 +65,14 @@ class Matching:
         self._floors = self._floors.fmin(values.amin((0, 1)))
         return truths.maximum((values > self._floors * (1 + ROUNDING)).float())
 
-    def _losses(
-        self, real: Inputs, truths: Tensor, known: Tensor, is_sought: NDArray[np.bool_], weight: Tensor
-    ) -> Losses:
-        twin, reading, kept = self._twin, self.reading, weight > 0
+    def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_], weight: float) -> Losses:
+        twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)
         is_other = (truths == 0) & kept
         if not reading.has_flags:
             is_other &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
         is_spike = is_other & (known > FAR)
         self._stock.take(real, reading.is_right(known, truths), is_spike.flatten(1).any(1))
-        made = self._stock.draw(is_sought) if is_sought.any() else None
+        made = self._stock.draw(is_kept)
         joint = made.rows + real if made and made.rows.shape == real.shape else real
         logits = reading.logits(twin.child(joint, real.count))
         odds = reading.odds(logits)
