@@ -612,6 +612,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Rare classes in whole passes, with the default metric (bug 123)](rare-rows-in-passes.md)
 - [Rates sank in long runs of sketched passes (bug 123)](rates-in-long-runs.md)
 - [A long tail of classes among uneven sites (bug 123)](uneven-cells.md)
+- [A long tail in whole passes, and small fleets (bug 123)](long-tail-and-small-fleets.md)
 - [The last tenths of `loads` and `wakes` (bug 123)](regressions.md)
 - [The table of months](table-of-months.md)
 - [The one limit of the byte cap](what-a-lost-disk-forgets.md)

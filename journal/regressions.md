@@ -1,6 +1,6 @@
 # The last tenths of `loads` and `wakes` (bug 123)
 
-**Decision:** the momentum stays at 0.92. One that rises is kept as `experiments/whole/momentum.patch`. The miss is open.
+**Decision:** the step of whole passes stays, and the miss is open. A momentum that rises over the run was built, measured at full size and undone.
 
 ## The problem
 
@@ -19,5 +19,20 @@ Each figure is 100 × R² in one run of `python -m experiments.tail.visits` on 9
 
 - A cell's total has a cosine of only 0.05 to 0.2 with that past part. Too little of its skew outlasts a lap for a variate to remove.
 - The rising momentum would be worth about 0.1 on the real `loads` and 0.2 on `wakes`, which closes neither gap.
+
+## The rising momentum at full size
+
+09581baa has it, for a first attempt without a parent, and from 325 visits on. Each figure is one sealed run of `python -m experiments.whole.final` on seed 701, with the settings in [Accuracy](../docs/accuracy.md#simulated-with-whole-passes).
+The runs with it are of ccfa3b39 and that change. The others are of 9b629775, with `gearbox` and `pumps` in float32, so they are no exact twins.
+
+| | `loads` | `wakes` | `gearbox` | `pumps`, balanced |
+| --- | --- | --- | --- | --- |
+| Without | 96.87 | 96.93 | 98.61 | 97.62 |
+| With | 97.00 | 97.11 | 98.45 | 97.58 |
+| The gap with it | **2.01** | **2.23** | 1.21 | 1.57 |
+
+- The small copies forecast the gains well. But it closes neither gap, and `gearbox` lost as much as `wakes` gained. A run of `narrow_gearbox` was stopped after a tenth, for want of cores.
+- It also failed `test_a_site_with_a_flipped_sign_is_left_out_and_says_so`, with a slope of 0.33 for 0.5. That test's 150 visits keep their momentum of 0.92.
+  But members seed their draws with a checksum of the steering, which had a new field. So the likely cause is another draw of rows, and any new field could fail that test. This was not tried apart.
 
 **Test.** `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. At its 16 sites `loads` gets sketched passes, and ends 20 short. No quick test shows the miss of whole passes at 600 sites.

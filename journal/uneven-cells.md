@@ -36,8 +36,9 @@ A is applied only to runs of 2,000 passes or more, since a decay [took `vibratio
 | `vibration` on seed 1, with a quarter of the rows | 94.54 | 94.51 |
 | `echoes` at 256 sites, with 2,274 planned passes | 72.0 (40.9) | **74.4 (43.7)** |
 | `vibration` at 256 sites, with 2,869 | 89.2 | 89.3 |
+| `experiments/workloads/noisy_bearing.py` at 256 sites, on 20 models. It learns its rows by heart | 30.6 | **34.6** |
 
-Those at 256 sites are on seed 702 and ccfa3b39, with all rows and 5% dead.
+Those at 256 sites are on seed 702 and ccfa3b39, with 5% dead. Only the last has fewer rows in a pass.
 
 What no fleet can have shows where the rest is:
 
@@ -54,4 +55,4 @@ What no fleet can have shows where the rest is:
 
 **Tests.** `test_a_layer_before_batchnorm_fades_only_in_a_long_run`. `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. Its 24 sites are one cell, so it shows the miss but not the turns' part in it.
 
-Not tried: dealing cells by their rows, which a plan does not know; coding a hand-over against the last lap's; and a long tail in whole passes.
+Not tried: dealing cells by their rows, which a plan does not know, and coding a hand-over against the last lap's. [Another entry](long-tail-and-small-fleets.md) has a long tail in whole passes.
