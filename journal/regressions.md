@@ -22,7 +22,7 @@ Each figure is 100 × R² in one run of `python -m experiments.tail.visits` on 9
 
 ## The rising momentum at full size
 
-09581baa has it, for a first attempt without a parent, and from 325 visits on. Each figure is one sealed run of `python -m experiments.whole.final` on seed 701, with the settings in [Accuracy](../docs/accuracy.md#simulated-with-whole-passes).
+`experiments/whole/momentum.patch` has it, for a first attempt without a parent, and from 325 visits on. Each figure is one sealed run of `python -m experiments.whole.final` on seed 701, with the settings in [Accuracy](../docs/accuracy.md#simulated-with-whole-passes).
 The runs with it are of ccfa3b39 and that change. The others are of 9b629775, with `gearbox` and `pumps` in float32, so they are no exact twins.
 
 | | `loads` | `wakes` | `gearbox` | `pumps`, balanced |
@@ -34,5 +34,6 @@ The runs with it are of ccfa3b39 and that change. The others are of 9b629775, wi
 - The small copies forecast the gains well. But it closes neither gap, and `gearbox` lost as much as `wakes` gained. A run of `narrow_gearbox` was stopped after a tenth, for want of cores.
 - It also failed `test_a_site_with_a_flipped_sign_is_left_out_and_says_so`, with a slope of 0.33 for 0.5. That test's 150 visits keep their momentum of 0.92.
   But members seed their draws with a checksum of the steering, which had a new field. So the likely cause is another draw of rows, and any new field could fail that test. This was not tried apart.
+- The runs above drew other rows for the same reason, so differences of 0.2 may be chance.
 
 **Test.** `test_small_copies_of_hard_workloads_end_within_two_points` is expected to fail. At its 16 sites `loads` gets sketched passes, and ends 20 short. No quick test shows the miss of whole passes at 600 sites.
