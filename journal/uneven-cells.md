@@ -33,6 +33,7 @@ A is applied only to runs of 2,000 passes or more, since a decay [took `vibratio
 | | Without | With A |
 | --- | --- | --- |
 | `echoes` on seed 701, run once after the rule was fixed, with all rows and 5% dead | 79.0 (44.7) | **80.8 (48.6)** |
+| `echoes` on seed 1, with all rows: on 9b629775 after the seal, and on 23c9ecc3 | 76.6 (45.3) | **78.2 (48.1)** |
 | `vibration` on seed 1, with a quarter of the rows | 94.54 | 94.51 |
 | `echoes` at 256 sites, with 2,274 planned passes | 72.0 (40.9) | **74.4 (43.7)** |
 | `vibration` at 256 sites, with 2,869 | 89.2 | 89.3 |
