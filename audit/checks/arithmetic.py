@@ -105,7 +105,7 @@ def correction_id(chunks):
 
 
 def correction(plan, chunks):
-    """What it adds to each float tensor, in float64."""
+    """For each float tensor, in float64: what it adds, and each value's spacing."""
     tensors = [tensor for tensor in plan["layout"]["tensors"] if tensor["dtype"].startswith("float")]
     sizes = [math.prod(tensor["shape"]) for tensor in tensors]
     tensor_at, changes = np.repeat(range(len(sizes)), sizes), []
@@ -113,6 +113,12 @@ def correction(plan, chunks):
         _, counts = np.unique(tensor_at[start : start + CHUNK_VALUES], return_counts=True)
         bits = bits_of(chunk[4 * len(counts) :])
         for spacing, count in zip(np.frombuffer(chunk, "<f4", len(counts)).tolist(), counts.tolist(), strict=True):
-            changes += [multiple * spacing for multiple in integers(bits, count)]
+            changes += [(multiple * abs(spacing), spacing) for multiple in integers(bits, count)]
     parts = np.split(np.array(changes), np.cumsum(sizes)[:-1])
-    return {tensor["name"]: part.reshape(tensor["shape"]) for tensor, part in zip(tensors, parts, strict=True)}
+    return {tensor["name"]: part.T.reshape(2, *tensor["shape"]) for tensor, part in zip(tensors, parts, strict=True)}
+
+
+def corrected(average, change, spacing):
+    """Under a negative spacing, a value that ends within half of it from 0 is 0."""
+    is_zero = (spacing < 0) & (2 * np.abs(average.astype(float) + change) <= -spacing)
+    return np.where(is_zero, np.zeros_like(average), move(average, change))

@@ -30,9 +30,10 @@ def corrected(record):
             changes = arithmetic.correction(record.plan, chunks)
         else:
             yield f"no disk has the correction {entry['id']}"
-    yield from (f"it moves {name}" for name, change in changes.items() if name not in average and change.any())
+    yield from (f"it moves {name}" for name, (change, _) in changes.items() if name not in average and change.any())
     for name, tensor in average.items():
-        if arithmetic.move(tensor, changes.get(name, np.zeros(tensor.shape))).tobytes() != final[name].tobytes():
+        expected = arithmetic.corrected(tensor, *changes.get(name, np.zeros((2, *tensor.shape))))
+        if expected.tobytes() != final[name].tobytes():
             yield f"{name} is not the average plus the correction"
         if not np.isfinite(final[name]).all() or np.abs(final[name]).max() > 1000:
             yield f"{name} is not finite, or has exploded"
