@@ -6,10 +6,12 @@
 
 **Cause.** A run goes on beyond the loop's own epochs. Only a gradual fall ended at its floor, and stairs only at zero.
 
-**Fix.** Stairs end where they have levelled out, if the next one climbs back by exactly the last drop. A cosine or an even power does that, and a table of rates or a restart hardly ever.
+**Fix.** Stairs without another end stop where their first fall has levelled out, if the next one climbs back by exactly the last drop. A cosine or an even power does that.
+
+**A first try** (c6507665) looked at every climb, and before other ends. An independent test showed that it gave restarts a false length, and cut a table at its first floor. `test_no_other_climb_ends_a_schedule_by_epochs` has both.
 
 **Test.** `test_a_decay_by_epochs_ends_at_its_floor_too`, whose eight cases fail without the fix.
 
-**Cost.** A cycle of such stairs is taken for one decay, as a gradual one is.
+**Cost.** An endless cycle of such stairs is taken for one decay, as a gradual one is. A schedule without an end is tried at 262,144 more steps, once.
 
-**Left.** A formula that turns between two epochs is not symmetric, and still gets no end. A group that starts at 60% still stretches its neighbour's schedule 2.4 times, if that one stays at its floor.
+**Left.** A formula that turns between two epochs is not symmetric, and still gets no end. Restarts with 390 batches an epoch can get a false length, as in 0.11.0. A group that starts at 60% still stretches its neighbour's schedule 2.4 times, if that one stays at its floor.

@@ -193,3 +193,15 @@ def test_a_decay_by_epochs_ends_at_its_floor_too(decay, epochs, batches):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stairs are not symmetric")
 def test_a_decay_that_turns_between_two_epochs_ends_at_its_floor():
     assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: (1 - at // 63 / 4.3) ** 2)) == 4 * 63
+
+
+@pytest.mark.parametrize(
+    ("of_epoch", "length"),
+    [
+        (lambda epoch: 0.01 + 0.99 * (1 + math.cos(math.pi * (epoch % 3) / 3)) / 2, None),
+        ([0.1, 1, 1, 0.1, 0.01, 0.1, 1, 1, 0.1, 0.01, 0.001].__getitem__, 11 * 63 - 1),
+    ],
+    ids=["restarts", "a second warm-up"],
+)
+def test_no_other_climb_ends_a_schedule_by_epochs(of_epoch, length):
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: of_epoch(at // 63))) == length

@@ -62,13 +62,32 @@ def _start_of(factor: Factor, latest: int) -> int:
 
 
 def _end_of(factor: Factor) -> int | None:
+    """An end that only the strides find may be a cycle's, which they have sampled unevenly."""
+    end = _last_floor(factor)
+    return end if end and end < EXACT_STEPS else _turn_of(factor) or end
+
+
+def _turn_of(factor: Factor) -> int | None:
+    """Where its first fall levels out, if it then climbs back the same way, as a cosine of the epoch does."""
+    last, last_fall, last_drop, most_drop = 0.0, 0, 0.0, 0.0
+    for step in range(EXACT_STEPS):
+        if (now := _value(factor, step)) is None:
+            break
+        if now < last:
+            last_fall, last_drop, most_drop = step, last - now, max(most_drop, last - now)
+        elif now > last and last_fall:
+            return last_fall if 1e-14 < last_drop < 0.9 * most_drop and isclose(now - last, last_drop) else None
+        last = now
+    return None
+
+
+def _last_floor(factor: Factor) -> int | None:
     """Where it reaches zero, stops being defined, or settles on its last floor after a gradual fall.
 
-    Not one that only dwindles until it underflows, or drops in stairs, unless those level out and then climb back the
-    same way, as a cosine of the epoch does. One that starts again must stay at zero.
+    Not one that only dwindles until it underflows, or drops in stairs. One that starts again must stay at zero.
     """
     last, falls, has_restarted = 0.0, list[float](), False
-    last_step, last_fall, has_rested, last_drop, most_drop = 0, 0, False, 0.0, 0.0
+    last_step, last_fall, has_rested = 0, 0, False
     for step in _steps(0, LONGEST, STRIDE_SHARE, EXACT_STEPS):
         try:
             now = float(factor(step))
@@ -78,10 +97,6 @@ def _end_of(factor: Factor) -> int | None:
             return last_step if last_step and last > 1e-15 else None
         if now <= 0 < last and not (has_restarted and (_value(factor, step + 1) or 0) > 0):
             return step if last > 1e-15 else None
-        if now > last and len(falls) <= LEAST_FALLS:
-            if 1e-14 < last_drop < 0.9 * most_drop and isclose(now - last, last_drop) and not has_restarted:
-                return last_fall
-            last_drop = 0.0
         if now >= last and len(falls) > LEAST_FALLS and not has_restarted:
             if now - last >= max(falls) / 2:
                 has_restarted = True
@@ -95,7 +110,7 @@ def _end_of(factor: Factor) -> int | None:
             falls.clear()
         else:
             falls.append(last - now)
-            last_fall, last_drop, most_drop = step, last - now, max(most_drop, last - now)
+            last_fall = step
         last, last_step = now, step
     return last_fall + last_fall // PART if has_rested and last_fall < LONGEST // PART else None
 
