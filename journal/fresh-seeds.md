@@ -39,3 +39,8 @@ The seeds from 44,000,000 on are of a later sweep.
 | `--whole --healing` | 44001703 | `finish --quick` came while all sites were offline: 5 passes for 7. Not traced further | Fails |
 | `--small` | 44002641 | A site and its second copy spent its 4 MB, and it never got the model | Fails |
 | `--small`; `--whole --small` | 33000257; 31001904 | One site lost its disk five times; a fleet on 4 MB had 24 crashes | Fail |
+| `--healing`; with `--whole` | 45000420; 45001732 | [`finish --quick` in a fault](bug-quick-finish-in-a-fault.md) | Pass |
+| `--healing` | 45002822 | 20 passes for 24, after `finish`. Not traced | Fails |
+
+That sweep had 6,260 seeds: 3,840 on ccfa3b39, 450 on c64f67fe, 850 on 9f7d3ebf, and 1,120 on 30574649, where none failed. It is again short of 20,000.
+Of its 12 failures and the first sweep's 18, these 11 fail on 0.12.0: 31001739, 31001904, 31003285, 32002910, 33000257, 44001703, 44002641, 44002651, 45000413, 45001253 and 45002822.
