@@ -22,7 +22,7 @@ from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import skerry
 from tests.stored.test_releases import stored  # noqa: F401
-from tests.trainer.sites import wait_until
+from tests.trainer.sites import is_listening, wait_until
 
 TRACED_ON_ROWS = """
 import torch
@@ -59,7 +59,7 @@ def contents(*folders):
 
 
 def start_node(project, folder):
-    """In a copy of a bundle, as on another machine. A node writes its status before it listens."""
+    """In a copy of a bundle, as on another machine. A node logs its start before it listens."""
 
     def starts():
         return {event["time"] for event in read_events(folder / "events.jsonl") if event["event"] == "started"}
@@ -67,6 +67,8 @@ def start_node(project, folder):
     before = starts()
     project.start("copy", "-m", "skerry", "node", folder=folder)
     wait_until(lambda: starts() - before and (folder / "status.json").exists(), "the node's start")
+    bundle = Bundle.open(folder)
+    wait_until(lambda: is_listening(bundle.addresses[bundle.index][1]), "the node's port")
 
 
 def edit(path, old, new):

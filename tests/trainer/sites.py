@@ -84,13 +84,23 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32
 
 
 def free_ports(count):
-    """From below the range that the kernel hands to outgoing connections, so that they stay free across a restart."""
-    ports = set()
+    """From below the range that the kernel hands to outgoing connections, so that they stay free across a restart.
+
+    Nothing holds them meanwhile, so each of pytest's workers draws from a share of its own.
+    """
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    share, ports = range(10000 + worker, 30000, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))), set()
     while len(ports) < count:
         with socket.socket() as probe, suppress(OSError):
-            probe.bind(("", random.SystemRandom().randrange(10000, 30000)))
+            probe.bind(("", random.SystemRandom().choice(share)))
             ports.add(probe.getsockname()[1])
     return list(ports)
+
+
+def is_listening(port):
+    """Asks the kernel, since a site would pay for a call."""
+    rows = [line.split() for path in Path("/proc/net").glob("tcp*") for line in path.read_text().splitlines()]
+    return any(row[1].endswith(f":{port:04X}") and row[3] == "0A" for row in rows)
 
 
 def wait_until(condition, what):
