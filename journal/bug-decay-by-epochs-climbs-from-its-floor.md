@@ -14,4 +14,4 @@
 
 **Cost.** An endless cycle of such stairs is taken for one decay, as a gradual one is. A schedule without an end is tried at 262,144 more steps, once.
 
-**Left.** A formula that turns between two epochs is not symmetric, and still gets no end. Restarts with 390 batches an epoch can get a false length, as in 0.11.0. A group that starts at 60% still stretches its neighbour's schedule 2.4 times, if that one stays at its floor.
+**Left.** [Two kindred cases](bug-schedules-that-turn-between-epochs.md) were mended later. A group that starts at 60% still stretches its neighbour's schedule 2.4 times, if that one stays at its floor.

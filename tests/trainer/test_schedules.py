@@ -190,9 +190,26 @@ def test_a_decay_by_epochs_ends_at_its_floor_too(decay, epochs, batches):
     assert length_of(scheduler) == epochs * batches
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stairs are not symmetric")
-def test_a_decay_that_turns_between_two_epochs_ends_at_its_floor():
-    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: (1 - at // 63 / 4.3) ** 2)) == 4 * 63
+@pytest.mark.parametrize(("epochs", "lowest"), [(4.3, 4), (4.8, 5), (30.2, 30)])
+@pytest.mark.parametrize("power", [0.9, 2, 4])
+def test_a_decay_that_turns_between_two_epochs_ends_at_its_floor(power, epochs, lowest):
+    scheduler = lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: abs(1 - at // 63 / epochs) ** power)
+    assert length_of(scheduler) == lowest * 63
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it climbs back as a cycle with a warm-up does")
+def test_a_cosine_that_turns_between_two_epochs_ends_at_its_floor():
+    scheduler = lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: 1 + math.cos(math.pi * (at // 63) / 4.3))
+    assert length_of(scheduler) == 4 * 63
+
+
+@pytest.mark.parametrize("batches", [63, 390, 782, 1563])
+@pytest.mark.parametrize("period", [10, 30])
+def test_endless_restarts_by_epochs_have_no_end(period, batches):
+    def restarts(at):
+        return 0.01 + 0.99 * (1 + math.cos(math.pi * (at // batches % period) / period)) / 2
+
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), restarts)) is None
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import islice
 from math import isclose
 
 from skerry.planning.compute import FEWEST_UPDATES
@@ -64,21 +65,32 @@ def _start_of(factor: Factor, latest: int) -> int:
 def _end_of(factor: Factor) -> int | None:
     """An end that only the strides find may be a cycle's, which they have sampled unevenly."""
     end = _last_floor(factor)
-    return end if end and end < EXACT_STEPS else _turn_of(factor) or end
+    if (end and end < EXACT_STEPS) or not (turns := list(islice(_turns(factor), 2))):
+        return end
+    floor, is_mirrored = turns[0]
+    if is_mirrored or _runs_away(factor, floor):
+        return floor
+    return None if end and turns[1:] and _rises(factor, end) else end
 
 
-def _turn_of(factor: Factor) -> int | None:
-    """Where its first fall levels out, if it then climbs back the same way, as a cosine of the epoch does."""
+def _turns(factor: Factor) -> Iterator[tuple[int, bool]]:
+    """Where each fall ends in a climb, and whether it levels out and climbs back the same way, as a cosine does."""
     last, last_fall, last_drop, most_drop = 0.0, 0, 0.0, 0.0
     for step in range(EXACT_STEPS):
         if (now := _value(factor, step)) is None:
-            break
+            return
         if now < last:
             last_fall, last_drop, most_drop = step, last - now, max(most_drop, last - now)
         elif now > last and last_fall:
-            return last_fall if 1e-14 < last_drop < 0.9 * most_drop and isclose(now - last, last_drop) else None
+            yield last_fall, 1e-14 < last_drop < 0.9 * most_drop and isclose(now - last, last_drop)
+            last_fall = 0
         last = now
-    return None
+
+
+def _runs_away(factor: Factor, floor: int) -> bool:
+    """Whether it climbs from there without bound, as a square does after the end that its loop meant."""
+    values = [_value(factor, step) or 0 for step in _steps(floor, LONGEST, 1, floor)]
+    return values == sorted(values) and values[-1] > 1.2 * values[-2]
 
 
 def _last_floor(factor: Factor) -> int | None:
