@@ -688,3 +688,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The audit and the record of requests, for 0.12.0](audit-of-0-12.md)
 - [A test called a node before it listened](bug-test-calls-a-node-before-it-listens.md)
 - [A decay that turned between two epochs climbed without bound, and restarts got a false end](bug-schedules-that-turn-between-epochs.md)
+- [`doctor` could fail while its node settled an earlier run's bytes](bug-doctor-reads-a-settled-tab.md)

@@ -55,3 +55,16 @@ def test_a_flipped_bit_costs_no_more_than_the_allowance(tmp_path, monkeypatch):
     (path,) = tmp_path.rglob("*.owed")
     path.write_bytes(b"\x01" + path.read_bytes()[1:])
     assert charged_after_many_looks(tmp_path, monkeypatch) == 9000
+
+
+def test_a_tab_that_the_node_settles_while_doctor_adds_them_up_is_no_longer_owed(tmp_path, monkeypatch):
+    def listed_and_then_settled(usage):
+        paths = list_files(usage)
+        paths[0].unlink()
+        return paths
+
+    for _ in range(2):
+        run_up(tmp_path, 5000)
+    list_files = DoctorUsage._files
+    monkeypatch.setattr(DoctorUsage, "_files", listed_and_then_settled)
+    assert DoctorUsage(tmp_path).owed_bytes() == 5000

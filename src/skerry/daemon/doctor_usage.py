@@ -49,7 +49,11 @@ class DoctorUsage:
         self.folder = bundle_path / "doctor"
 
     def owed_bytes(self) -> int:
-        return sum(_amount(path, path.read_bytes()) for path in self._files())
+        owed_bytes = 0
+        for path in self._files():
+            with suppress(FileNotFoundError):  # the daemon has just charged it
+                owed_bytes += _amount(path, path.read_bytes())
+        return owed_bytes
 
     @contextmanager
     def running_up(self, limit_bytes: int) -> Iterator[Allowance]:
