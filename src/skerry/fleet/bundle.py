@@ -1,9 +1,9 @@
 """A bundle is all that one machine needs to take part in a run. It is also the folder in which that machine works.
 
-`provision` writes `bundle.json`, `plan.json`, `identity/` and `task/`, and the site writes everything else. So a new
-bundle can be copied over an old one. When the site next starts, it moves the old run's files to `earlier/NAME/`,
-where the new run finds the model or the checkpoints that it starts from. Runs before that one keep little more
-than their final model, and only the last few keep that.
+`provision` writes `bundle.json`, `plan.json`, `identity/`, `task/` and a few more files, such as the parent's for a
+site that lacks it, and never a site's state. So a new bundle can be copied over an old one. When the site next starts,
+it moves the old run's files to `earlier/NAME/`, where the new run finds the model or the checkpoints that it starts
+from. Runs before that one keep little more than their final model, and only the last few keep that.
 """
 
 import bisect

@@ -5,6 +5,8 @@ from collections.abc import Iterable
 import torch
 from torch import Tensor
 
+UNSOUND = "its gradient is missing, NaN or infinite"
+
 
 class GradientMean:
     def __init__(self, parameters: Iterable[Tensor]) -> None:

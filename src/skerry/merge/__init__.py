@@ -6,6 +6,8 @@
         sum      of a cell's contributions, and of the cells' sums
         spread   of the decisions and the finished sum
     align    fine-tunes that average on the sites' gradients
+        visits   takes whole passes, if the plan has them
+        holding  says how long passes wait for absent sites
     seal     decides on one correction, or on none
 
 The commit's stages share `keeping` and `pieces`, and the last two parts `chunks`. `learner` is what they need of

@@ -31,7 +31,7 @@ from skerry.learning.align.absent_classes import loss_without_the_absent
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
-from skerry.learning.gradient_mean import are_finite
+from skerry.learning.gradient_mean import UNSOUND, are_finite
 from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
@@ -103,7 +103,7 @@ class TaskGradients:
             if loss is None:
                 return
             if not aligner.add_gradient(max(1, self._rows - skipped), loss):
-                self.on_error("its gradient is missing, NaN or infinite")
+                self.on_error(UNSOUND)
             if not has_time():
                 return
 

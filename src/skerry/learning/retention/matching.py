@@ -38,7 +38,7 @@ class Matching:
         self._is_old = np.arange(reading.classes) < (inherited.outputs or [reading.classes])[0]
         self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
         self._mistakes = Mistakes(census, reading.classes, reading.device)
-        self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over that recall
+        self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over LEAST_RECALL
 
     def losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
         """Also counts these rows. None while no class that the parent knows is scarce."""

@@ -13,12 +13,12 @@ from skerry.formats.class_shares import Present
 from skerry.formats.whole import CodingSettings
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.gradient_mean import UNSOUND
 from skerry.learning.whole.replica import Replica
 from skerry.whole.contradiction import Fit
 from skerry.whole.gradients import Sender
 from skerry.whole.steering import Loss, Reading, Steering
 
-UNSOUND = "its gradient is missing, NaN or infinite"
 LONGEST_LAP = 1.5  # in visits for each cell, since a cell may begin again
 
 

@@ -13,7 +13,8 @@
     views    knows what the site's views are made of, and finds the newest if states are lost
     calls    asks peers for what may not be there yet
     gauge    times their answers, to tell a slow link
-    desk     is what all of that needs of the learning
+
+`merge.desk` is what all of that needs of the learning.
 
 Nothing here is consensus. A member with any view can be brought to any other, an owner steps with what has come, and a
 part whose newest state is out of reach goes on from an older one. See journal/visits.md.

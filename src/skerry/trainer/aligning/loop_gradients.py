@@ -25,7 +25,7 @@ from skerry.data.sifting import NOT_FINITE, Cause
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.task_gradients import MOST_FAILURES
-from skerry.learning.gradient_mean import are_finite
+from skerry.learning.gradient_mean import UNSOUND, are_finite
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.retention import keeper
 from skerry.learning.whole.task_source import visit_of
@@ -120,7 +120,7 @@ class LoopGradients:
         while (step := (yield from self._next_step())).batches and not self.absence:
             is_blind = isinstance(self._withheld, BatchSample)
             if not aligner.add_gradient(step.rows, math.nan if is_blind else step.loss / step.batches):
-                self.on_error("its gradient is missing, NaN or infinite")
+                self.on_error(UNSOUND)
             wanted_rows, has_loss = wanted_rows - step.rows, has_loss or math.isfinite(step.loss)
             if wanted_rows <= 0 or not has_time():
                 break
@@ -207,7 +207,7 @@ class LoopGradients:
             if self.absence or (step.batches and gradients and are_finite(gradients)):
                 return step
             if step.batches:
-                self.on_error("its gradient is missing, NaN or infinite")
+                self.on_error(UNSOUND)
         return (yield from self._step(self.batches))
 
     def _withheld_losses(
