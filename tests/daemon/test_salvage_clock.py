@@ -17,7 +17,7 @@ BEHIND_S = 40
 
 @pytest.mark.parametrize(("salvages", "error_s"), [("stuck", 0), (None, BEHIND_S)])
 def test_only_a_site_that_could_still_train_waits_for_the_slowest_clock(tmp_path, salvages, error_s):
-    bundle = running_fleet(tmp_path, 4, training_s=5, steps=5)[0].bundle
+    bundle = running_fleet(tmp_path, 4, training_s=5, steps=5, start_in_s=2)[0].bundle
     bundle = Bundle(bundle.path, replace(bundle.settings, salvages=salvages), bundle.plan)
 
     async def follow():

@@ -35,6 +35,7 @@ from skerry.trainer.jobs import run_job
 from tests.fleets import write_fleet
 
 PATIENCE_S = 300
+READY_S = 15  # for sites to start and meet, which takes a dozen syncs each. One that is late may take no step
 MOST_PASSES = 48
 TASK = Path(__file__).with_name("task.py")
 
@@ -42,21 +43,23 @@ FORKS = multiprocessing.get_context("forkserver")
 FORKS.set_forkserver_preload(["skerry.trainer.jobs", "torch._dynamo"])
 
 
-def running_fleet(folder, count, *, training_s, steps, cell_size=32, grace="60s", turns="auto", gossip="2 MB"):
-    """Gossiping sites whose run starts in a moment."""
+def running_fleet(
+    folder, count, *, training_s, steps, cell_size=32, grace="60s", turns="auto", gossip="2 MB", start_in_s=READY_S
+):
+    """Gossiping sites whose run starts once they have had time to get ready."""
     warm_up = FORKS.Process()
     warm_up.start()
     warm_up.join()
-    return _write_fleet(folder, count, steps, {"budget": gossip}, training_s, -2, cell_size, grace, turns)
+    return _write_fleet(folder, count, steps, {"budget": gossip}, training_s, start_in_s, cell_size, grace, turns)
 
 
 def still_fleet(folder, *, steps_due):
     """Four sites without gossip, for which the next step after those is due in a week."""
     step_s, steps = 1e6, 2 * steps_due
-    return _write_fleet(folder, 4, steps, {"method": "none"}, steps * step_s, (steps_due - 0.6) * step_s)
+    return _write_fleet(folder, 4, steps, {"method": "none"}, steps * step_s, (0.6 - steps_due) * step_s)
 
 
-def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32, grace="60s", turns="auto"):
+def _write_fleet(folder, count, steps, gossip, cutoff_s, start_in_s, cell_size=32, grace="60s", turns="auto"):
     path = write_fleet(
         folder,
         count,
@@ -69,9 +72,7 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32
     )
     fleet = load_fleet(path)
     plan = make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, None))
-    plan = msgspec.structs.replace(
-        plan, start_unix_s=time.time() - elapsed_s, cutoff_s=float(cutoff_s), duration_s=cutoff_s + 3600.0
-    )
+    plan = msgspec.structs.replace(plan, cutoff_s=float(cutoff_s), duration_s=cutoff_s + 3600.0)
     if align := plan.align:
         sums = msgspec.structs.replace(align.sums, closing_passes=min(align.sums.closing_passes, MOST_PASSES))
         if align.visits:
@@ -79,7 +80,7 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32
         elif len(plan.cells) > 1:  # the planner would not let such small cells take turns
             sums = msgspec.structs.replace(sums, laps=2, width=1, turn_passes=16, handover_passes=1.0)
         plan = msgspec.structs.replace(plan, align=msgspec.structs.replace(align, sums=sums))
-    write_bundles(fleet, plan, folder, [("127.0.0.1", port) for port in free_ports(count)])
+    write_bundles(fleet, plan, folder, [("127.0.0.1", port) for port in free_ports(count)], start_in_s)
     return [RealSite(Bundle.open(site_folder(folder, site.name))) for site in plan.sites]
 
 
