@@ -37,3 +37,22 @@ def test_ordinary_weather_takes_a_large_skewed_fleet_only_spare_time(share, expe
 
 def test_most_of_the_weight_is_awaited_until_the_deadline():
     assert wait_s(np.ones((8, 5)), range(5)) == LEFT_S
+
+
+@pytest.mark.parametrize("each", [64, 65, 75, 250, 5000])
+@pytest.mark.parametrize("away", range(4))
+def test_a_site_with_a_quarter_of_the_classes_is_awaited_however_many_they_are(each, away):
+    assert wait_s(np.eye(4).repeat(each, axis=1), [away]) == LEFT_S
+
+
+@pytest.mark.parametrize("own", [5, 300, 999])
+def test_so_is_a_light_site_with_one_common_class_of_its_own_among_a_thousand(own):
+    counts = np.ones((16, 1000))
+    counts[:, own] = 0
+    counts[0, own] = 1000
+    assert wait_s(counts, [0]) == LEFT_S
+
+
+@pytest.mark.parametrize(("dead", "expected_s"), [(1, 0), (30, SPARE_S)])
+def test_ordinary_deaths_do_not_make_a_run_with_a_thousand_classes_late(dead, expected_s):
+    assert wait_s(np.random.default_rng(0).dirichlet(np.full(1000, 0.3), 600), range(dead)) == expected_s

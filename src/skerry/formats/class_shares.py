@@ -65,6 +65,10 @@ def encode_shares(shares: Floats) -> bytes:
     return places + b"\0" + b"".join(_MAIN.pack(each, _level(shares[each])) for each in main)
 
 
+def names_all_classes(encoded: bytes) -> bool:
+    return encoded[PLACES // 2 : PLACES // 2 + 1] != b"\0"
+
+
 def decode_shares(encoded: bytes, width: int, *, surely: bool = False) -> Floats:
     """Among so many classes. What a place has beyond its main classes is spread over its classes, unless `surely`."""
     places, shares = _unpacked(encoded, PLACES), np.zeros(width)

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.formats.class_shares import MOST_EXACT, Present, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, Present, decode_shares, names_all_classes
 from skerry.formats.manifest import Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
@@ -30,6 +30,7 @@ MUCH_WEIGHT = 0.1
 REGION_SITES = 3  # so many that are absent from one turn stand for a like share of the other cells
 OWN_SHARE, SOLE_SHARE = 0.7, 0.95  # of a class's rows. Below the second, the others' rows still keep it
 OWN_CLASSES = 0.02  # of all classes, or of all rows
+MOST_TOLD_APART = 4096  # main classes. Any more share their places
 MARGIN = 1.25  # on the wait and on the remaining passes, whose pace without the absent is not yet known
 
 
@@ -38,21 +39,22 @@ def spare_s(room_s: float, needed_s: float, held_s: float) -> float:
     return (room_s + held_s) / MARGIN - needed_s - held_s
 
 
-def _rows(count: int, classes: bytes) -> Floats:
-    return count * decode_shares(classes, MOST_EXACT)
-
-
 class _Classes:
-    def __init__(self, rows: dict[int, Floats]) -> None:
-        """Of each class, by site."""
-        self.rows, self._all_rows = rows, sum(rows.values(), np.zeros(MOST_EXACT))
+    def __init__(self, sites: dict[int, tuple[int, bytes]]) -> None:
+        """Each site's rows and their shares. One with classes beyond `MOST_EXACT` names only its main ones."""
+        self.vague = {site for site, (_, classes) in sites.items() if not names_all_classes(classes)}
+        width = MOST_TOLD_APART if self.vague else MOST_EXACT
+        self.rows = {site: rows * decode_shares(each, width, surely=True) for site, (rows, each) in sites.items()}
+        self._all_rows = sum(self.rows.values(), np.zeros(width))
+        self._unnamed_rows = sum(max(0.0, sites[site][0] - self.rows[site].sum()) for site in self.vague)
 
     def shares(self, sites: Collection[int], least_share: float) -> tuple[float, float]:
         """Of all classes and of all rows: the classes of which these sites have more than that share."""
         if not sites or not (own := self._held_by(sites) > least_share).any():
             return 0.0, 0.0
         rows = self._all_rows
-        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / rows.sum())
+        all_rows = rows.sum() + self._unnamed_rows
+        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / all_rows)
 
     def left_without(self, sites: Collection[int]) -> Present:
         held = self._held_by(sites)
@@ -88,6 +90,7 @@ class Stakes:
         away = [site for site in away if site not in self._excused]
         classes, rows = self._recorded.shares(away, SOLE_SHARE)
         is_vital = rows > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights)
+        is_vital |= self._vague_share(away) > MUCH_WEIGHT
         if is_vital or classes > OWN_CLASSES:
             return max(0.0, self.least_s - held_s, left_s if is_vital else spare_s)
         is_sample = among and len(away) >= REGION_SITES
@@ -95,7 +98,8 @@ class Stakes:
         return max(0.0, spare_s) if is_much or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
-        return max(self._known.shares(sites, OWN_SHARE)) > OWN_CLASSES
+        """Or may have, among those that they do not name."""
+        return max(*self._known.shares(sites, OWN_SHARE), self._vague_share(sites)) > OWN_CLASSES
 
     def own_share(self, sites: Collection[int]) -> float:
         """Of all classes, unless they are too few to matter. It is the same at every site."""
@@ -108,14 +112,21 @@ class Stakes:
     def _weight(self, sites: Iterable[int]) -> int:
         return sum(self._weights.get(site, 0) for site in sites)
 
+    def _vague_share(self, sites: Collection[int]) -> float:
+        return self._weight(self._recorded.vague.intersection(sites)) / (self._weight(self._weights) or 1)
+
+    @property
+    def _contributed(self) -> dict[int, tuple[int, bytes]]:
+        return {site: (self._weights[site], each) for site, each in self._classes.items() if each}
+
     @cached_property
     def _recorded(self) -> _Classes:
-        return _Classes({site: _rows(self._weights[site], each) for site, each in self._classes.items() if each})
+        return _Classes(self._contributed)
 
     @cached_property
     def _known(self) -> _Classes:
-        met = {site: _rows(each.rows, each.classes) for site, each in self._met if each.classes}
-        return _Classes(self._recorded.rows | met)
+        met = {site: (each.rows, each.classes) for site, each in self._met if each.classes}
+        return _Classes(self._contributed | met)
 
 
 class Holding:
