@@ -450,6 +450,22 @@ def test_a_late_site_fetches_a_model_only_along_with_its_scales(monkeypatch, cou
     assert late.mixer.has_fetched
 
 
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_site_that_waits_for_the_model_since_the_first_quarter_gets_it_from_so_few_and_trains(count):
+    *sites, late = fleet(*[readings] * (count + 1))
+    play(sites, range(30))
+    sites[0].mixer._catch_up.age = 0.3
+    late.mixer.resume(0.14)
+    assert late.mixer.lacks_model
+    late.mixer.scales.wait(0.3)
+    for _ in range(20):
+        if late.mixer.behind:
+            exchange(late.mixer, sites[0].mixer, 14)
+    assert late.mixer.has_fetched and np.array_equal(scales(late), scales(sites[0]))
+    play([*sites, late], range(30, 40))
+    assert late.mixer.may_contribute and late.mixer.scales.own.batches == 32
+
+
 def test_a_site_that_measures_anew_after_losing_its_disk_leaves_the_fleet_with_one_set_of_scales():
     sites = fleet(*[readings] * 10)
     running, blanks = sites[:5], sites[5:]

@@ -304,7 +304,8 @@ class Run(Recording):
         while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
             if self._stepped and self._checkpointer.is_due() and not (self._trainee.is_mid_update or self._relapses):
                 self._checkpoint()
-            lacks_model = self._trainee.mixer.lacks_model
+            if lacks_model := self._trainee.mixer.lacks_model:
+                self._trainee.mixer.scales.wait(self.progress)
             wait_s = (self._pace.end_s if lacks_model else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
                 return not lacks_model

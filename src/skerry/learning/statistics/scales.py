@@ -168,6 +168,12 @@ class FleetScales:
         may_be_cleared = bool(self.refusal) and progress < MEND_SHARE  # a log may have begun in unusual weather
         self._measure(not self.own.batches or progress < MEASURED_SHARE or self._checks_left > 0 or may_be_cleared)
 
+    def wait(self, progress: float) -> None:
+        """The run goes on while a site takes no step for lack of the model, which it can fetch only on like scales."""
+        if not self._batches:
+            self._began = progress
+        self.before_step(progress)
+
     def after_step(self, progress: float) -> None:
         self._batches += 1
         has_doubled = self._batches.bit_count() == 1
