@@ -14,6 +14,7 @@ from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps
 from skerry.formats.align import GIVEN_UP, Outcome, TurnReport
+from skerry.formats.messages import ORDERER, Finish
 from skerry.merge.align.stage import Align
 from skerry.merge.visits.course import NO_RESULT
 from tests.simulator.telling import DAY_S, run_to, status, story
@@ -83,6 +84,28 @@ def test_the_passes_go_on_once_all_trainers_work_again(whole, cells, fault, pass
         assert "trainers that can go on with the passes" in waits(fleet)
         heal()
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+def test_a_site_tells_finish_at_once_that_its_whole_passes_lack_a_trainer():
+    def lacking():
+        async def ask(machine):
+            replies.append(await machine.incarnation.site._router.answer(ORDERER, Finish(None)))
+
+        replies = []
+        for machine in fleet.running():
+            machine.incarnation.process.create_task(ask(machine))
+        fleet.run_for(0.01)
+        assert len(replies) == 8
+        return {reply.lacks_trainer for reply in replies}
+
+    with fleet_of(True, 2) as (fleet, trouble):
+        make_passes(fleet, 3)
+        assert lacking() == {False}
+        heal = trouble.upset_trainers(range(8), "fails")
+        fleet.run_for(0.01)
+        assert lacking() == {True}
+        heal()
+        assert shipped(fleet) >= 3
 
 
 def test_a_cell_whose_trainers_are_gone_for_good_hands_its_turns_on():

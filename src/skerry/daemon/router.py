@@ -123,7 +123,8 @@ class Router:
                 names = {name for each in waits if each.what in (HELD, PACED) for name in each.sites}
                 is_stalled = any(each.what.startswith(STALLS) for each in waits)
                 held_for = [index for index, site in enumerate(self._context.plan.sites) if site.name in names]
-                return await self._order.answer(peer, request, held_for=held_for, is_stalled=is_stalled)
+                reply = await self._order.answer(peer, request, held_for=held_for, is_stalled=is_stalled)
+                return msgspec.structs.replace(reply, lacks_trainer=bool(self._visits and self._visits.lacks_trainer))
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():

@@ -159,8 +159,8 @@ def _absent(replies: dict[int, FinishReply]) -> set[int]:
 
 
 def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
-    """Sites take a while to name that wait, so the cells in which a member has its quorum are counted too."""
-    able = {site for site, reply in replies.items() if not reply.awaited}
+    """Sites take a while to name that wait, so the cells that have a quorum and a trainer are counted too."""
+    able = {site for site, reply in replies.items() if not (reply.awaited or reply.lacks_trainer)}
     cells = sum(not able.isdisjoint(cell) for cell in plan.cells)
     return cells < majority(len(plan.cells)) or any(reply.is_stalled for reply in replies.values())
 

@@ -154,6 +154,10 @@ class Visits:
             retreats=told.retreats,
         )
 
+    @property
+    def lacks_trainer(self) -> bool:
+        return bool(self.ring.baton.number) and not (self._tasks.stopped or self._result or self._is_ready())
+
     def waiting(self) -> list[Waiting]:
         context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
         if (awaited := self._desk.awaited()) is not None:
