@@ -690,3 +690,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A test called a node before it listened](bug-test-calls-a-node-before-it-listens.md)
 - [A decay that turned between two epochs climbed without bound, and restarts got a false end](bug-schedules-that-turn-between-epochs.md)
 - [`doctor` could fail while its node settled an earlier run's bytes](bug-doctor-reads-a-settled-tab.md)
+- [With over 256 classes the passes did not wait for a site that alone had a quarter of them](bug-many-classes-get-no-wait.md)
+- [A site that was a little late never got the model](bug-early-latecomer-never-gets-the-model.md)
+- [A first `finish` ended whole passes while the trainers were starting](bug-finish-ends-passes-while-trainers-start.md)

@@ -56,3 +56,8 @@ def test_so_is_a_light_site_with_one_common_class_of_its_own_among_a_thousand(ow
 @pytest.mark.parametrize(("dead", "expected_s"), [(1, 0), (30, SPARE_S)])
 def test_ordinary_deaths_do_not_make_a_run_with_a_thousand_classes_late(dead, expected_s):
     assert wait_s(np.random.default_rng(0).dirichlet(np.full(1000, 0.3), 600), range(dead)) == expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its record is like that of a site with all classes")
+def test_a_light_site_with_many_rare_classes_of_its_own_is_awaited_until_the_deadline():
+    assert wait_s(np.eye(16).repeat(64, axis=1), [15]) == LEFT_S
