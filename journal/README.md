@@ -693,3 +693,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [With over 256 classes the passes did not wait for a site that alone had a quarter of them](bug-many-classes-get-no-wait.md)
 - [A site that was a little late never got the model](bug-early-latecomer-never-gets-the-model.md)
 - [A first `finish` ended whole passes while the trainers were starting](bug-finish-ends-passes-while-trainers-start.md)
+- [With weights after the labels, the passes did not wait for a site's own classes](bug-weights-after-labels-get-no-wait.md)

@@ -10,7 +10,7 @@
 
 **Not chosen.** Waiting until the deadline from 2% of the weight, which is the true worst case: every large run with many classes and ordinary deaths would be late. Recording each class takes half a byte a class for each site, in every manifest. A fixed sample of the classes would fit, and was not tried.
 
-**Tests.** The last four of `tests/merge/test_stakes.py`. Of the 26 cases that pass, 18 fail without the fix. On real nodes the first case now scores 94.8.
+**Tests.** `test_a_site_with_a_quarter_of_the_classes_is_awaited_however_many_they_are` and the two after it. Of their 25 cases, 18 fail without the fix. On real nodes the first case now scores 94.8.
 
 **Cost.** With over 256 classes, the death of sites with a tenth of the weight makes the run late by the remaining passes, even if all sites have the same classes. `finish` excuses them.
 

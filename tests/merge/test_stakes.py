@@ -4,15 +4,21 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import torch
 
 from skerry.formats.class_shares import encode_shares
 from skerry.merge.holding import REBOOT_S, Stakes
+from skerry.trainer.class_counter import ClassCounter
 
 LEFT_S, SPARE_S = 1000, 100
 
 
 def wait_s(counts, away):
-    classes = {site: encode_shares(each / each.sum()) for site, each in enumerate(counts)}
+    return wait_by_records_s([encode_shares(each / each.sum()) for each in counts], away)
+
+
+def wait_by_records_s(records, away):
+    classes = dict(enumerate(records))
     stakes = Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
     return stakes.wait_s(away, LEFT_S, SPARE_S, 0)
 
@@ -61,3 +67,25 @@ def test_ordinary_deaths_do_not_make_a_run_with_a_thousand_classes_late(dead, ex
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its record is like that of a site with all classes")
 def test_a_light_site_with_many_rare_classes_of_its_own_is_awaited_until_the_deadline():
     assert wait_s(np.eye(16).repeat(64, axis=1), [15]) == LEFT_S
+
+
+def wait_by_batches_s(last, **known):
+    """Four sites, whose batches have the site's own number before that tensor."""
+    counters = [ClassCounter() for _ in range(4)]
+    for site, counter in enumerate(counters):
+        counter.see((torch.ones(64, 2), torch.full((64,), site), last), **known)
+    return wait_by_records_s([counter.shares for counter in counters], [1])
+
+
+@pytest.mark.parametrize("weights", [torch.linspace(0.5, 1.5, 64), torch.tensor([0.5, 2]).repeat(32)])
+def test_a_site_whose_rows_have_weights_after_their_labels_is_awaited(weights):
+    assert wait_by_batches_s(weights) == LEFT_S
+
+
+def test_a_regression_with_an_integer_input_is_not_taken_for_that():
+    assert wait_by_batches_s(torch.linspace(0.5, 1.5, 64), has_numbers=True) == SPARE_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mask is counted in place of the labels")
+def test_a_site_whose_rows_have_a_mask_after_their_labels_is_awaited():
+    assert wait_by_batches_s(torch.arange(64) % 8 > 0) == LEFT_S

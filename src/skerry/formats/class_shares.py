@@ -18,6 +18,7 @@ MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
 CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 QUANTITIES = b"\0"  # in place of the shares, which never end so: the targets had more values than flags can
+UNNAMED = bytes(PLACES // 2 + 1)  # no place and no main class: there may be classes, which the site cannot tell
 _ALL = 15
 _MAIN = struct.Struct("<HB")
 

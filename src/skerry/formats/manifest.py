@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
-from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, FleetMix, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, UNNAMED, FleetMix, decode_shares
 from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
@@ -206,10 +206,11 @@ def average_manifest(
 def _class_mix(plan: Plan, records: Sequence[Record]) -> FleetMix:
     if plan.training.loss == "quantities" or plan.layout.form is UNSET:
         return FleetMix()
-    lead = sum(each.weight * (1 if each.classes == QUANTITIES else -1) for each in records if each.classes)
+    told = [each for each in records if each.classes not in (b"", UNNAMED)]
+    lead = sum(each.weight * (1 if each.classes == QUANTITIES else -1) for each in told)
     if lead > 0 or (not lead and plan.layout.inheritance.has_quantities):
         return FleetMix(are_quantities=True)
-    lines = [each.weight * decode_shares(each.classes, MOST_EXACT) for each in records if each.classes]
+    lines = [each.weight * decode_shares(each.classes, MOST_EXACT) for each in told]
     counts = np.array(lines).reshape(-1, MOST_EXACT)
     return FleetMix.of(counts[:, : int(counts.nonzero()[1].max(initial=-1)) + 1], total_weight(records))
 

@@ -6,8 +6,8 @@ import numpy as np
 import torch
 
 from skerry.data.batches import IGNORED
-from skerry.formats.class_shares import MOST_CLASSES, PLACES, QUANTITIES, encode_shares
-from skerry.learning.retention.odds import MOST_LEVELS, labels_in
+from skerry.formats.class_shares import MOST_CLASSES, PLACES, QUANTITIES, UNNAMED, encode_shares
+from skerry.learning.retention.odds import MOST_LEVELS, has_integers_before_labels, labels_in
 
 
 class ClassCounter:
@@ -16,15 +16,17 @@ class ClassCounter:
     def __init__(self) -> None:
         self._counts, self._labels = np.zeros(PLACES), 0
         self._has_fractions = self._are_quantities = False  # flags that are smoothed or mixed have fractions too
+        self._may_be_weights = False  # those fractions, which then follow the classes
 
     @property
     def shares(self) -> bytes:
         if self._has_fractions or self._are_quantities:
-            return QUANTITIES * self._are_quantities
+            return UNNAMED if self._may_be_weights else QUANTITIES * self._are_quantities
         return encode_shares(self._counts / max(1, self._labels))
 
     def see(self, batch: Any, *, has_flags: bool = False, has_numbers: bool = False) -> None:
         """Whole numbers are classes, unless the model has an output for each: then it `has_flags` or `has_numbers`."""
+        self._may_be_weights = not (has_flags or has_numbers) and has_integers_before_labels(batch)
         last = None if self._are_quantities else labels_in(batch)
         if last is None or last.is_nested or last.is_complex() or not last.numel():
             return

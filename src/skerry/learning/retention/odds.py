@@ -103,11 +103,15 @@ def labels_in(batch: Any) -> Tensor | None:
     return labels if isinstance(labels, Tensor) and labels.ndim and labels.layout == torch.strided else None
 
 
+def has_integers_before_labels(batch: Any) -> bool:
+    return any(not each.is_floating_point() for each in _before_labels(batch))
+
+
 def reading_of(outputs: Any, batch: Any, call: Any) -> Reading | None:
     """None for quantities. Weights or a mask may follow the labels, so no other tensor must fit the outputs as well."""
     if (labels := labels_in(batch)) is None or not (reading := Reading.of(outputs, labels)):
         return None
-    for other in () if _named(batch) else _tensors(batch)[1:-1]:
+    for other in _before_labels(batch):
         is_given = any(each.shape == other.shape and each.cpu().equal(other.cpu()) for each in _tensors(call))
         if is_given or not (other.ndim and (rival := Reading.of(outputs, other))):
             continue
@@ -128,6 +132,11 @@ def _share_right(reading: Reading, outputs: Any, labels: Tensor) -> float | None
 def _named(batch: Any) -> list[Any]:
     keys = ("labels", "label", "target", "y") if isinstance(batch, Mapping) else ()
     return [batch[key] for key in keys if key in batch]
+
+
+def _before_labels(batch: Any) -> list[Tensor]:
+    """The tensors that could be the labels instead."""
+    return [] if _named(batch) else _tensors(batch)[1:-1]
 
 
 def _tensors(batch: Any) -> list[Tensor]:
