@@ -659,6 +659,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [128 real nodes through deaths and an outage](128-real-nodes.md)
 - [A test gave `finish` before all sites had their verdicts](bug-finish-before-all-verdicts.md)
 - [Tests started their run's clock before the sites could be ready](bug-tests-started-their-clock-too-soon.md)
+- [One wrong row among many outvoted a lower loss](bug-one-row-outvotes-a-lower-loss.md)
 
 ## Bugs and decisions of 0.12.0
 

@@ -58,6 +58,14 @@ def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, e
     assert not improves(leading(too_little, rows, loss)) and improves(leading(enough, rows, loss))
 
 
+@pytest.mark.parametrize(
+    ("rows", "wrong", "loss", "ships"),
+    [(640, 1, 0.7, True), (8000, 1, 0.7, True), (640, 2, 0.7, False), (640, 1, 1.1, False), (250, 1, 0.7, False)],
+)
+def test_one_wrong_row_among_many_does_not_outvote_a_lower_loss(rows, wrong, loss, ships):
+    assert improves(recalls([rows / 2] * 2, 1.0, [1 - 2 * wrong / rows, 1.0], 16, loss)) is ships
+
+
 @pytest.mark.parametrize(("lead", "is_clear"), [(0.5, False), (2.5, True)])
 def test_a_gain_is_claimed_only_beyond_chance_and_on_rows_that_did_not_train(lead, is_clear):
     assert judged(leading(lead, 8192))[:3] == (True, None, is_clear)

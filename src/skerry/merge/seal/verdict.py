@@ -50,7 +50,7 @@ FORGETS = "its last model may have lost a class that its parent knew, and that n
 BREAKS = "its last model gives NaN or infinity on rows that the average can score, and gains too little on the others"
 UNHEARD = "its last model showed no gain, but sites that might have shown one did not score it"
 
-TRAILING = -1.0  # standard errors by which the headline may fall, whatever the loss says
+TRAILING = -1.001  # standard errors by which the headline may fall, whatever the loss says. One row makes about 1
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
@@ -137,11 +137,19 @@ def _gains(sums: Withheld, heldout: Withheld | None, chosen: Metric | None) -> t
     lead = _headline_lead(sums, chosen) if counts and sums.final and (sums.final.tally or sums.own_weight) else 0
     if lead > CLEARLY or (lead < TRAILING and not sums.wanted):
         return lead > 0, lead > 0 and is_fair
-    paired = (sums.lead if counts else Paired()) + vote.lead
+    paired = (_forgiving_a_row(sums) if counts else Paired()) + vote.lead
     effective = sums.weight**2 / ((counts * sums.squared_weights + vote.squared_weights) or 1)
     rows = min(effective, counts * sums.rows + vote.rows)
     doubt = MIX_DOUBT / math.sqrt(sums.sites) if sums.wanted else 0
     return _passes(paired, rows, sums.saving, doubt), is_fair and paired.standard_errors > CLEARLY
+
+
+def _forgiving_a_row(sums: Withheld) -> Paired:
+    """The lead. Where no other row differs, one wrong class is a whole standard error, among any number of rows."""
+    lead, average = sums.lead, sums.average
+    if lead.total < 0 and average and average.tally and average.tally.kind == "classes" and lead == average.excess:
+        return replace(lead, total=min(0.0, lead.total + sums.squared_weights / sums.weight))
+    return lead
 
 
 def _passes(lead: Paired, rows: float, saving: float, least_doubt: float = 0.0) -> bool:
