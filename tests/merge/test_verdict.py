@@ -255,3 +255,39 @@ def test_held_out_rows_on_which_the_tasks_own_headline_is_unknown_do_not_overrul
 def test_a_dead_sites_own_class_is_not_given_up_for_about_the_same_accuracy(chosen, rows, ships):
     sites = fleet(11, 1, [1 / 11] * 11 + [0], [1 / 21] * 11 + [10 / 21], weight=rows)
     assert verdict(recalls([500] * 11 + [0], 0.883, 0.922, 11), chosen, sites).ships is ships
+
+
+def by_loss(average, final, judges, tallies=(None, None)):
+    weight = judges * ROWS
+    models = (Scored(weight * each, tally) for each, tally in zip((final, average), tallies, strict=True))
+    return Withheld(weight, judges, weight, 0, weight, weight, *models, lead=Paired(10, 1.0))
+
+
+@pytest.mark.parametrize("metric", [None, "rmse", "mae", "loss"])
+@pytest.mark.parametrize(
+    ("average", "judges", "away", "ships"), [(0.08, 3, 1, False), (0.7, 3, 1, True), (0.08, 570, 30, True)]
+)
+def test_an_absent_site_of_a_regression_is_guarded_alike_under_each_metric(metric, average, judges, away, ships):
+    tallies = [Tally("quantities", [[1], [each], [each], [0], [1]]).times(judges * ROWS) for each in (0.01, average)]
+    sums = by_loss(average, 0.01, judges, tallies)
+    assert verdict(sums, metric and Metric.named(metric), fleet(judges, away)).ships is ships
+
+
+@pytest.mark.parametrize(
+    ("average", "judges", "its_mix", "ships"),
+    [
+        (0.02, 3, [0, 0, 1], False),
+        (0.5, 3, [0, 0, 1], False),
+        (2.0, 3, [0, 0, 1], True),
+        (0.02, 3, [0.5, 0.5, 0], True),
+        (0.5, 599, [0, 0, 1], True),
+    ],
+)
+def test_a_small_saving_in_a_tasks_own_loss_is_not_worth_an_absent_sites_class(average, judges, its_mix, ships):
+    found = verdict(by_loss(average, average / 20, judges), None, fleet(judges, 1, [0.5, 0.5, 0], its_mix))
+    assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says how large that loss can get")
+def test_nor_is_it_worth_an_absent_sites_readings():
+    assert not verdict(by_loss(0.02, 0.001, 3), None, fleet(3, 1)).ships

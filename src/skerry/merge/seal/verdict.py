@@ -35,7 +35,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.class_means import decode_halves, decode_means
-from skerry.formats.class_shares import decode_shares
+from skerry.formats.class_shares import MOST_EXACT, decode_shares
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.setbacks import CLASS_POINTS
@@ -62,6 +62,7 @@ ROUNDED_AWAY = 0.25  # of its rows may have a flag down, where a site says that 
 TAUGHT_ROWS = 100  # of a class. Of fewer, too few would judge to show its loss clearly
 PROMISED_POINTS = 2.0  # a smaller gain in accuracy is not worth a class
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
+FORGOTTEN_NATS = 3.0  # what a row of a lost class adds to a loss like cross-entropy, however low that was
 SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
 _BALANCED = Metric.named("balanced_accuracy")
 
@@ -294,19 +295,14 @@ def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Stand
     """The change in the score of all sites' rows together, with what is of no account added."""
     final, average = (each.tally if each else None for each in (sums.final, sums.average))
     if not (final and average and sums.class_rows and any(away)):
-        return 0.0
+        return _own_loss_margin(sums, sites, away) if any(away) and not average else 0.0
     judged, rows = np.array(average.sums[1]), np.array(sums.class_rows.sums[0])
     change = (np.array(final.sums[0]) - average.sums[0]) / np.where(judged > 0, judged, np.inf)
-    there, gone = np.zeros((2, len(judged)))
-    for site, is_away in zip(sites, away, strict=True):
-        whole = decode_shares(site.classes, len(judged)).sum() if average.kind == "classes" else 1  # shares are rounded
-        held = (site.weight or site.rows) * decode_shares(site.classes, len(judged), surely=not is_away) / (whole or 1)
-        there, gone = (there, gone + held) if is_away else (there + held, gone)
+    there, gone = _class_rows(sites, away, len(judged), add_up=average.kind == "classes")
     there = np.maximum(there, judged)
     if not (used := there + gone > 0).any():
         return 0.0
-    beyond = ((gone - there) / np.where(used, there + gone, 1)).clip(0) ** 2
-    at_gone = gone * (rows * change - beyond) / (rows + 1)
+    at_gone = gone * (rows * change - _beyond(there, gone)) / (rows + 1)
     evenly, name = 100 / np.where(used, there + gone, np.inf) / used.sum(), sums.headline(chosen).name
     counts = evenly if name in (_BALANCED.name, "f1") else 100 * used / (there + gone).sum()
     judges, absent = (float(counts @ each) for each in (there * change, at_gone))
@@ -317,6 +313,31 @@ def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Stand
         rare = max(0.0, float(evenly @ (there * change))) + float(evenly @ (at_gone * are_theirs))
         total = rare if rare < -abs(total) else total
     return total + SLIGHT_POINTS
+
+
+def _own_loss_margin(sums: Withheld, sites: Sequence[Standing], away: Sequence[bool]) -> float:
+    """The same where the judges can tell only the task's own loss. The records still have the sites' classes."""
+    if (loss := sums.scores(sums.average).get("loss")) is None:
+        return 0.0
+    there, gone = _class_rows(sites, away, MOST_EXACT, add_up=False)
+    rows = np.array([each.weight or each.rows for each in sites], np.float64)
+    saved = rows @ ~np.array(away) * max(0.0, sums.saving) + rows.sum() * SLIGHT_SHARE
+    return float(abs(loss) * saved - FORGOTTEN_NATS * gone @ _beyond(there, gone))
+
+
+def _class_rows(sites: Sequence[Standing], away: Sequence[bool], width: int, *, add_up: bool) -> tuple[Floats, Floats]:
+    """Of each class, at the sites that are there and at those that are away. Their rounded shares may `add_up` to 1."""
+    there, gone = np.zeros((2, width))
+    for site, is_away in zip(sites, away, strict=True):
+        whole = decode_shares(site.classes, width).sum() if add_up else 1
+        held = (site.weight or site.rows) * decode_shares(site.classes, width, surely=not is_away) / (whole or 1)
+        there, gone = (there, gone + held) if is_away else (there + held, gone)
+    return there, gone
+
+
+def _beyond(there: Floats, gone: Floats) -> Floats:
+    """The share of each class's absent rows that is lost, since the others have too few."""
+    return np.asarray(((gone - there) / np.where(there + gone > 0, there + gone, 1)).clip(0) ** 2)
 
 
 def _parents_margin(
@@ -354,6 +375,8 @@ def _gain(sums: Withheld, chosen: Metric | None, *, counts_rare: bool) -> tuple[
     name = sums.headline(chosen).name
     is_own = sums.own_weight or _lacks_headline(sums, chosen)
     if name not in (*IN_POINTS, "f1") or is_own or (sums.stands_in and sums.vote.rows):
+        if 0 < FORGOTTEN_LOSS * (unexplained := 100 - average.get("r2", -math.inf)) < 100:  # so it can lose far more
+            return sums.saving * unexplained, 100, SLIGHT_POINTS
         return sums.saving, FORGOTTEN_LOSS, SLIGHT_SHARE
     names = {name, _BALANCED.name} & final.keys() if counts_rare else {name}
     return max(final[each] - average[each] for each in names), 100 - min(0.0, average[name]), SLIGHT_POINTS
