@@ -695,3 +695,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A site that was a little late never got the model](bug-early-latecomer-never-gets-the-model.md)
 - [A first `finish` ended whole passes while the trainers were starting](bug-finish-ends-passes-while-trainers-start.md)
 - [With weights after the labels, the passes did not wait for a site's own classes](bug-weights-after-labels-get-no-wait.md)
+- [Where the headline was an error or a loss, the seal underrated what an absent site loses](bug-seal-underrates-an-absent-sites-loss.md)
