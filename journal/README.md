@@ -688,6 +688,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A decay by epochs climbed again from its floor](bug-decay-by-epochs-climbs-from-its-floor.md)
 - [The audit misread a correction with a negative spacing](bug-audit-misreads-a-negative-spacing.md)
 - [The audit and the record of requests, for 0.12.0](audit-of-0-12.md)
+- [`fetch --wait` loaded the task while the sites left](bug-fetch-loads-the-task-while-sites-leave.md)
 - [A test called a node before it listened](bug-test-calls-a-node-before-it-listens.md)
 - [A decay that turned between two epochs climbed without bound, and restarts got a false end](bug-schedules-that-turn-between-epochs.md)
 - [`doctor` could fail while its node settled an earlier run's bytes](bug-doctor-reads-a-settled-tab.md)

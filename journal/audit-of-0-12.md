@@ -20,4 +20,4 @@ Neither run showed a second model, a lost saved contribution, a doubled step or 
 
 In both, one fleet's `fetch --wait` brought no model. It had 12 sites on one core, a budget of 1.2 MB each, regular calls of `status`, and a power cut and full disks in the seal.
 In the second run, `fetch` got the sites' summaries, and then no piece in the 24 s until the test stopped it. The sites stopped lingering 20 s later. With the nodes started again on free cores, it brought the right model at once.
-The cause is not traced. The sites had all spent the observer's allowance.
+It was [still importing torch](bug-fetch-loads-the-task-while-sites-leave.md).

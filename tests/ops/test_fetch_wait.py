@@ -60,7 +60,7 @@ def overdue(project, monkeypatch, tmp_path):
             summary = Summary(ends_as if is_over else Status(None), 1)
             return {name: summary for name in names if name not in silent}, silent
 
-        async def fetch_model(_, __, snapshots, ___):
+        async def fetch_model(_, __, snapshots, *___):
             if is_out("pieces", timeline.now_s):
                 raise fetch._CutOff("the sites served only 0 pieces")
             is_final = any(each.site.model_digest for each in snapshots.values())
@@ -69,6 +69,7 @@ def overdue(project, monkeypatch, tmp_path):
         observer = SimpleNamespace(plan=plan, ask=ask, inspect=inspect)
         monkeypatch.setattr(fetch, "observing", lambda *_, **__: nullcontext(observer))
         monkeypatch.setattr(fetch, "_fetch_model", fetch_model)
+        monkeypatch.setattr(asyncio, "to_thread", lambda _: asyncio.sleep(0))  # this clock has no threads
         monkeypatch.setattr(fetch.FetchedFolder, "summaries", lambda _: {})
         monkeypatch.setattr(time, "time", lambda: plan.start_unix_s + plan.duration_s + 1 + timeline.now_s)
         waiting = Process(timeline).create_task(

@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -78,6 +79,7 @@ async def fetch(
     """
     plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
+    planned = cache(lambda: planned_weights(bundle))
     only_looks = bool(manifest and not (audit or _lacks_refused(manifest, out)))
     async with observing(bundle, only_looks=only_looks) as observer:
         if manifest:
@@ -86,9 +88,14 @@ async def fetch(
             summaries = _keep(plan, out, fresh)
             if _lacks_refused(manifest, out) and any(each.site.model_digest for each in fresh.values()):
                 with suppress(_CutOff), _downloading(observer, out, progress) as downloader:
-                    await _fetch_model(bundle, out, fresh, downloader)
+                    await _fetch_model(plan, out, fresh, downloader, planned)
         elif wait:
             say("Waiting for the merge to finish. `skerry status` shows how far the run is.")
+            if not out.initial_path.exists():  # loading the task can take longer than finished sites stay
+                try:
+                    await asyncio.to_thread(planned)
+                except BadInput as error:
+                    log.warning("Mend this before the run ends, or `fetch` will fail: %s", error)
         stops = Counter[str]()
         while not manifest:
             fresh, unreachable = await (
@@ -98,7 +105,7 @@ async def fetch(
             summaries = _keep(plan, out, fresh)
             try:
                 with _downloading(observer, out, progress) as downloader:
-                    manifest = await _fetch_model(bundle, out, fresh, downloader)
+                    manifest = await _fetch_model(plan, out, fresh, downloader, planned)
             except _CutOff as where:
                 pause_s = 2 ** stops[str(where)] * plan.link.patience_s
                 stops[str(where)] += 1
@@ -213,14 +220,17 @@ async def _ask_again(
 
 
 async def _fetch_model(
-    bundle: Bundle, out: FetchedFolder, snapshots: dict[str, Snapshot], downloader: Callable[[str, int], Downloader]
+    plan: Plan,
+    out: FetchedFolder,
+    snapshots: dict[str, Snapshot],
+    downloader: Callable[[str, int], Downloader],
+    planned: Callable[[], State],
 ) -> Manifest:
-    plan = bundle.plan
     sites = {index: snapshots[site.name].site for index, site in enumerate(plan.sites) if site.name in snapshots}
     by_room = sorted(sites, key=lambda index: sites[index].bytes_spent - sites[index].budget_bytes)
     finished = [index for index in by_room if sites[index].model_digest]
     sources = finished or [index for index in by_room if sites[index].average_digest]
-    initial = await asyncio.to_thread(_initial_weights, bundle, out.initial_path)
+    initial = await asyncio.to_thread(_initial_weights, plan, out.initial_path, planned)
 
     async def whole(what: str, series: str, count: int, total_bytes: int, first: int = 0) -> list[bytes]:
         pieces = range(first, first + count)
@@ -298,12 +308,11 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
         )
 
 
-def _initial_weights(bundle: Bundle, path: Path) -> State:
+def _initial_weights(plan: Plan, path: Path, planned: Callable[[], State]) -> State:
     with suppress(BadInput, KeyError):
-        if state_digest(bundle.plan.layout, state := read_state(path)) == bundle.plan.initial_digest:
+        if state_digest(plan.layout, state := read_state(path)) == plan.initial_digest:
             return state
-    state = planned_weights(bundle)
-    write_state(path, bundle.plan.layout, state)
+    write_state(path, plan.layout, state := planned())
     return state
 
 
