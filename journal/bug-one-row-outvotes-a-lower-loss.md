@@ -12,8 +12,8 @@ So even a million rows would have refused it. Whether one row already counted as
 **Fix.** In the last test of [the verdict](one-verdict.md), a candidate that trails in wrong classes on the withheld rows is forgiven one row. That can only turn a verdict with over 256 rows and a lower loss.
 A candidate that trails by over one standard error is refused as before, and that limit now has room for rounding. Flags, quantities and leads in the loss are judged as before in the last test.
 
-In six runs on real nodes with the site as late, all corrections shipped, with 98.5 to 98.9. Four of them had that one row against them.
-One of the six still failed the test: on its starved cores sites took under 100 of 256 steps, and the average had 73.
+In 11 runs on real nodes with the site as late, ten corrections shipped, with 98.3 to 98.9. Seven of them had that one row against them. The eleventh had a higher loss, and its average had 97.3.
+One of the 11 still failed the test: on its starved cores sites took under 100 of 256 steps, and the average had 73.
 
 **Beside the old rule.** 13 runs of `experiments/seal/zoo.py` at 6 sites, each with 1,000 draws of a judged pass and of the rows that judge. Gains are in points of accuracy on 10,000 held-out rows:
 

@@ -17,3 +17,12 @@ With the same delays and load, all tests that use it pass, and the first reporte
 It is still a time, since a plan fixes its start before any site runs. Ending the training by an order would change the steps that sites take.
 
 **Cost.** 13 s of waiting in each of 12 fleets, and no processor time.
+
+**Tests that still need a share of the processor.** Each holds a run to its planned time, so none was changed. These showed with about three busy processes on each core:
+
+| Test | There | With less load |
+| --- | --- | --- |
+| `test_lightning_trains_and_anneals_by_epochs_and_resumes_after_a_kill` | Failed: the killed loop took 24 s to start, and had 18 | Its imports take 7 s of processor time |
+| `test_wrong_targets.py`, with a loop and whole passes | Failed: 16 passes, and an R² of 96.9 for 97 | 40 passes, and 99.7 |
+| `test_whole_passes.py` | Failed once: 40 passes, and a gain of 13 points for 15 | 75 passes or more gain 37 to 44 |
+| `test_weather.py`, with aligning | The majority finished 0.5 s before the partition healed | 26 s before, with slow syncs |
