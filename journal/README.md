@@ -697,3 +697,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A first `finish` ended whole passes while the trainers were starting](bug-finish-ends-passes-while-trainers-start.md)
 - [With weights after the labels, the passes did not wait for a site's own classes](bug-weights-after-labels-get-no-wait.md)
 - [Where the headline was an error or a loss, the seal underrated what an absent site loses](bug-seal-underrates-an-absent-sites-loss.md)
+- [Tests of the commands, the daemon and the network that could fail by chance](bug-tests-that-could-fail-by-chance.md)

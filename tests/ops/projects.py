@@ -10,6 +10,7 @@ from click.testing import CliRunner
 
 from skerry.cli.main import main
 from skerry.daemon.event_log import read_events
+from skerry.daemon.snapshot import read_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.task_folder import content_digest
 from tests.trainer.sites import PATIENCE_S, free_ports, wait_until
@@ -26,6 +27,17 @@ def skerry(*arguments, status=0):
 
 def skerry_json(*arguments, status=0):
     return json.JSONDecoder().raw_decode(skerry(*arguments, "--json", status=status))[0]  # notes may follow
+
+
+def await_passes(folder):
+    """Of a running site. On a busy machine, a thousand take longer than a test waits for one thing."""
+
+    def progress():
+        site = read_snapshot(folder / "status.json").site
+        return "finished" if site.phase == "finished" else site.align.passes if site.align else 0
+
+    while (seen := progress()) != "finished":
+        wait_until(lambda seen=seen: progress() != seen, "the next pass")
 
 
 class Project:

@@ -67,8 +67,8 @@ def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart_on_mended
     run.await_event("north", "started_over")
 
     def is_judged():
-        label = last_label(run, "north")
         is_new = run.events("north", "checkpoint")[-1]["time"] > run.events("north", "started_over")[0]["time"]
+        label = last_label(run, "north")  # only now, or it might be older than that event
         return is_new and label.steps and not label.doubted and (label.refused or not label.behind)
 
     wait_until(is_judged, "a new verdict")

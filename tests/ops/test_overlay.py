@@ -13,7 +13,7 @@ from skerry.daemon.snapshot import read_snapshot
 from skerry.rehearsal.namespaces import address
 from tests.fleets import write_fleet
 from tests.ops.nat import SHARED_ADDRESS, Nat, can_run_overlay
-from tests.ops.projects import skerry, skerry_json
+from tests.ops.projects import await_passes, skerry, skerry_json
 from tests.trainer.sites import wait_until
 
 pytestmark = pytest.mark.skipif(not can_run_overlay(), reason="needs user namespaces, nftables, tun and Nebula")
@@ -49,6 +49,7 @@ def run_fleet(out):
         wait_until(lambda: all_sites(lambda snapshot: snapshot.trainer.steps), "training")
         checks = verdicts(nat, 1, sites[0])
         run_json(nat, 5, "finish", out / "observer")
+        await_passes(sites[0])
         wait_until(lambda: all_sites(lambda snapshot: snapshot.score), "the merge")
         fetched = run_json(nat, 5, "fetch", out / "observer", "--out", out.parent / "result", "--audit", "1")
         status = run_json(nat, 5, "status", out / "observer")

@@ -12,7 +12,7 @@ from safetensors.torch import load_file
 from skerry.fleet.bundle import Bundle
 from skerry.net.tls.identity import Identity
 from skerry.net.tls.signatures import is_genuine, sign_order
-from tests.ops.projects import SITES, Project, skerry, skerry_json
+from tests.ops.projects import SITES, Project, await_passes, skerry, skerry_json
 from tests.trainer.sites import wait_until
 
 OWN_LOOP = Path(__file__).with_name("own_loop.py")
@@ -59,6 +59,7 @@ def test_a_run_of_an_hour_is_looked_at_and_finished_in_its_first_minute(project)
     first = skerry_json("finish", project.observer)
     again = skerry_json("finish", project.observer)
     assert first["is_new"] and not again["is_new"] and again["cutoff_s"] == first["cutoff_s"]
+    await_passes(project.site("east"))
     for name in SITES:
         project.await_event(name, "scored")
     manifest = skerry_json("fetch", project.observer, "--out", out, "--wait", "--audit", 1)["manifest"]
