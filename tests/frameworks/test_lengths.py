@@ -159,6 +159,14 @@ def test_a_callback_that_overwrites_the_weights_is_refused(site):
         fit(site, max_epochs=3, callbacks=[StochasticWeightAveraging(1e-3)])
 
 
+@pytest.mark.parametrize("name", ["WeightAveraging", "EMAWeightAveraging"])
+def test_so_is_one_that_saves_its_own_average_in_their_place(site, name):
+    from lightning.pytorch import callbacks
+
+    with pytest.raises(BadInput, match=f"Take {name} out"):
+        fit(site, max_epochs=3, callbacks=[getattr(callbacks, name)()])
+
+
 def test_so_is_one_that_renames_them(site):
     from lightning.pytorch.callbacks import ModelPruning
 

@@ -222,3 +222,38 @@ def test_endless_restarts_by_epochs_have_no_end(period, batches):
 )
 def test_no_other_climb_ends_a_schedule_by_epochs(of_epoch, length):
     assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), lambda at: of_epoch(at // 63))) == length
+
+
+@pytest.mark.parametrize("as_rate", [float, torch.tensor])
+@pytest.mark.parametrize(
+    "by_hand",
+    [{number: (number - 1) / 9 for number in range(1, 11)}, {3: 0.0, 10: 1.0}],
+    ids=["a warm-up from 0", "a thaw"],
+)
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda o: lr.CosineAnnealingLR(o, 50),
+        lambda o: lr.ExponentialLR(o, 0.9),
+        lambda o: lr.StepLR(o, 10, 0.5),
+        lambda o: lr.PolynomialLR(o, 50),
+        lambda o: lr.LambdaLR(o, lambda at: min(at / 20, 1)),
+    ],
+    ids=["cosine", "exponential", "stairs", "polynomial", "function"],
+)
+def test_a_rate_that_is_set_by_hand_rises_from_0(build, by_hand, as_rate):
+    def rates(is_held):
+        optimizer = torch.optim.SGD([{"params": [torch.zeros(1)]} for _ in range(2)], 1.0)
+        for group in optimizer.param_groups:
+            group["lr"] = as_rate(1.0)
+        schedules = Schedules([scheduler] if (scheduler := build(optimizer)) and is_held else [])
+        for number in range(1, 41):
+            schedules.before_batch()
+            if number in by_hand:
+                optimizer.param_groups[0]["lr"] = as_rate(by_hand[number])
+            optimizer.step()
+            yield from (float(group["lr"]) for group in optimizer.param_groups)
+            scheduler.step()
+            schedules.after_batch(True, (number + 1e-6) / 50)
+
+    assert list(rates(is_held=True)) == pytest.approx(list(rates(is_held=False)), rel=1e-4)

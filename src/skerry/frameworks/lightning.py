@@ -22,6 +22,7 @@ from skerry.trainer.schedules import children, length_of
 MOST_MANUAL_STEPS = 64  # of optimizers, in one batch
 _REFUSED_CALLBACKS = {
     "StochasticWeightAveraging": "It would overwrite what came from other sites",
+    "WeightAveraging": "It would save this site's own average in place of the final model",
     "ModelPruning": "It would rename the weights in mid-run. State a mask with `project`",
     "LearningRateFinder": "Its trials would count as this site's training",
     "BatchSizeFinder": "Its trials would count as this site's training",
@@ -129,8 +130,9 @@ class _Limits:
 
 def _check_callbacks(trainer: Any) -> None:
     for name, why in _REFUSED_CALLBACKS.items():
-        if any(_is_a(each, name) for each in trainer.callbacks):
-            raise BadInput(f"Take {name} out of the trainer's callbacks. {why}.")
+        for each in trainer.callbacks:
+            if _is_a(each, name):
+                raise BadInput(f"Take {type(each).__name__} out of the trainer's callbacks. {why}.")
 
 
 def _is_a(thing: object, class_name: str) -> bool:

@@ -6,7 +6,7 @@ run's progress, and any other is stepped once if the loop stepped it at all.
 """
 
 import copy
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
@@ -83,16 +83,24 @@ class Schedules:
         self._settings += map(_settings, groups)
         return groups
 
-    def _undo_only(self, stepped: Iterable[LRScheduler]) -> None:
+    def _undo_only(self, stepped: Collection[LRScheduler]) -> None:
         """Keeps what else has changed the rates, which shows when the same steps are taken again."""
         rates = [float(group["lr"]) for group in self._groups]
+        for at, (rate, plain) in enumerate(zip(rates, self._retaken(stepped), strict=True)):
+            settings = self._settings[at]
+            if not settings["lr"] and rate > plain:  # no factor leads from 0, so see what the steps make of a rate
+                settings["lr"] = settings["lr"] + rate
+                gain = self._retaken(stepped)[at] - plain
+                settings["lr"] = settings["lr"] * ((rate - plain) / gain if gain > 0 else 0)
+            elif plain and abs(rate / plain - 1) > 1e-9:
+                settings["lr"] = settings["lr"] * (rate / plain)
+        self._undo()
+
+    def _retaken(self, stepped: Iterable[LRScheduler]) -> list[float]:
         self._undo()
         for scheduler in stepped:
             scheduler.step()
-        for group, settings, rate in zip(self._groups, self._settings, rates, strict=True):
-            if group["lr"] and abs(rate / group["lr"] - 1) > 1e-9:
-                settings["lr"] = settings["lr"] * (rate / group["lr"])
-        self._undo()
+        return [float(group["lr"]) for group in self._groups]
 
     def _undo(self) -> None:
         for scheduler, state in zip(self._all, self._states, strict=True):

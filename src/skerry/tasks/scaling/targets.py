@@ -23,10 +23,14 @@ KEEPING = {"float", "double", "to", "type_as", "contiguous", "clone", "relu", "r
 MOVING = {"view", "view_as", "reshape", "reshape_as", "flatten", "unflatten", "squeeze", "unsqueeze", "__getitem__"}
 MOVING |= {"transpose", "permute", "movedim", "t", "flip", "cat", "concat", "stack", "unbind", "chunk", "split"}
 LEAST_WEIGHT = 0.01  # a loss that weighs an error by less has allowed for its units already
+# A root weighs the squared error less as it grows, so a larger spread would shrink the gradient to Adam's epsilon.
+ROOT = 0.0, 50.0
+MOST_PARTS = 64  # by which a loop may divide a root, as it does to accumulate
 
 
 class Layer(Protocol):
     slopes: tuple[float, float] | None
+    trained_batches: int
 
     def see_targets(self, targets: Tensor, units: Tensor, outputs: Tensor) -> Tensor: ...
 
@@ -135,10 +139,17 @@ def _compare(
 
     def note_slopes(gradient: Tensor) -> None:
         found, weight = (slopes, gradient.abs().sum()) if slopes else _slopes_of(error.detach(), gradient)
-        found = found if weight >= LEAST_WEIGHT else None
+        is_root = (
+            found == SLOPES["mse_loss"]
+            and all(layer.slopes == ROOT or not layer.trained_batches for layer in origin.units)  # not by chance
+            and _is_root(error.detach(), weight, is_squared=bool(slopes))
+        )
+        if not gradient.isfinite().all() and any(layer.slopes == ROOT for layer in origin.units):
+            return
+        found = found if is_root or weight >= LEAST_WEIGHT else None
         origin.nesting.by_hand.update(() if slopes else [found])
         for layer in origin.units:
-            layer.slopes = found
+            layer.slopes = ROOT if is_root else found
 
     counted = [layer for layer in origin.units if layer in origin.nesting.spreads]
     is_known = counted and all(layer.slopes for layer in counted) and (slopes or origin.nesting.by_hand)
@@ -151,11 +162,20 @@ def _compare(
     for layer in counted:
         units, spreads = origin.units[layer], origin.nesting.spreads[layer].to(sizes.device)
         sizes = torch.where(units >= 0, spreads[units], sizes)
+    if outputs.requires_grad and all(layer.slopes == ROOT for layer in counted):  # the root now meets no units
+        outputs.register_hook(lambda gradient: (gradient * sizes.clamp(*ROOT) / sizes).to(gradient.dtype))
     zero = error - error.detach()  # it carries the gradient, which must stay as it is
     if slopes:
         gaps = (outputs - targets).detach() / sizes
         return func(gaps, torch.zeros_like(gaps), *args[2:], **kwargs) + zero
     return error.detach() / sizes + (zero * sizes if SLOPES["mse_loss"] in origin.nesting.by_hand else zero)
+
+
+def _is_root(errors: Tensor, weight: Tensor, is_squared: bool) -> bool:
+    """Whether that is the weight which the root of their mean square gives them, or a whole part of it."""
+    size = 2 * errors.float().mean().sqrt() if is_squared else errors.float().square().mean().sqrt()
+    parts = 1 / (weight * size)
+    return bool(parts.round() <= MOST_PARTS and (parts / parts.round() - 1).abs() < 1e-4)
 
 
 def _slopes_of(errors: Tensor, gradient: Tensor) -> tuple[tuple[float, float] | None, Tensor]:
