@@ -39,6 +39,14 @@ def test_so_does_a_root_with_any_weight():
     assert trained_r2(lambda outputs, y: 0.7 * F.mse_loss(outputs, y).sqrt(), (50.0, 50.0)) > 0.99
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a batch without a masked row shows a square")
+def test_so_does_a_square_by_hand_that_masks_rare_rows():
+    def loss(outputs, y):
+        return ((outputs - y) ** 2 * (y[:, :1] < 900)).mean()
+
+    assert trained_r2(loss, (300.0, 300.0)) > 0.99
+
+
 @pytest.mark.parametrize("name", ROOTS)
 def test_aligning_gets_one_value_and_one_gradient_of_a_root_in_any_units(name):
     def loss(model, batch):

@@ -257,3 +257,77 @@ def test_a_rate_that_is_set_by_hand_rises_from_0(build, by_hand, as_rate):
             schedules.after_batch(True, (number + 1e-6) / 50)
 
     assert list(rates(is_held=True)) == pytest.approx(list(rates(is_held=False)), rel=1e-4)
+
+
+def own_class(formula, **attributes):
+    class Own(lr.LRScheduler):
+        def __init__(self, optimizer):
+            vars(self).update(attributes)
+            super().__init__(optimizer)
+
+        def get_lr(self):
+            return [rate * formula(self, self.last_epoch) for rate in self.base_lrs]
+
+    return lambda optimizer: [Own(optimizer)]
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        own_class(lambda s, at: 1 - at / s.max_steps, max_steps=50),
+        own_class(lambda s, at: 1 - (s._step_count - 1) / 50),
+        own_class(lambda s, at: min(at / 5, 0.55 + 0.45 * math.cos(math.pi * at / 50))),
+        own_class(lambda s, at: min(at / s.total_iters, (50 - at) / 45), total_iters=5),
+        own_class(lambda s, at: s.rates[at], rates=[1 - at / 100 for at in range(51)]),
+    ],
+    ids=["linear", "by its count", "cosine", "a named warm-up", "table"],
+)
+def test_a_class_of_ones_own_is_stretched_too(build):
+    assert rates_of(build)[4:-1:4] == pytest.approx(plain_rates(build, 49))
+
+
+def counting(scheduler, _):
+    scheduler.calls += 1
+    return max(0.5, 1 - scheduler.calls / 50)
+
+
+def cutting(scheduler, at):
+    scheduler.share /= 2 if at == 20 else 1
+    return scheduler.share * max(0.5, 1 - at / 50)
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        own_class(lambda s, at: min(1, at / s.total_iters), total_iters=20),
+        own_class(lambda s, at: min(at / 20, (20 / max(at, 1)) ** 0.5)),
+        own_class(lambda s, at: (at + 1) / 20 if at < 20 else 0.99 * s.optimizer.param_groups[0]["lr"]),
+        own_class(counting, calls=0),
+        own_class(cutting, share=1),
+    ],
+    ids=["a named warm-up", "dwindling", "from the last rate", "with a count of its own", "with a state"],
+)
+def test_one_that_shows_no_end_moves_once_an_update(build):
+    assert rates_of(build) == pytest.approx(plain_rates(build, UPDATES))
+
+
+def test_a_long_one_is_not_walked_step_by_step():
+    assert rates_of(own_class(lambda s, at: 1 - at / 10**9))[UPDATES // 2 - 1] == pytest.approx(0.5, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be read as a function of its step")
+def test_one_that_computes_from_the_last_rate_ends_too():
+    assert min(rates_of(own_class(lambda s, at: s.optimizer.param_groups[0]["lr"] - 1 / 50))) >= 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop counts batches, and the warm-up updates")
+def test_a_warm_up_that_is_stepped_for_so_many_batches_reaches_its_peak():
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    schedules = Schedules([warm_up := lr.LinearLR(optimizer, 0.01, total_iters=30)])
+    for number in range(1, 121):
+        schedules.before_batch()
+        optimizer.step()
+        if number <= 30:
+            warm_up.step()
+        schedules.after_batch(number % 3 == 0, number / 120)
+    assert optimizer.param_groups[0]["lr"] == pytest.approx(1)

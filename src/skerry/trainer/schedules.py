@@ -16,6 +16,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.data.nested import leaves
 from skerry.trainer.factors import Span, span_of
+from skerry.trainer.own_schedulers import only_rises, own_end
 
 LENGTHS = "total_steps", "T_max", "total_iters"
 
@@ -130,7 +131,8 @@ def _position(scheduler: LRScheduler) -> float:
 
 
 def _advance(scheduler: LRScheduler, steps: int) -> None:
-    if type(scheduler) is lr_scheduler.LambdaLR and steps > 1:  # its rate depends on its position alone
+    if steps > 1 and (type(scheduler) is lr_scheduler.LambdaLR or own_end(scheduler)):  # its position gives its rate
+        scheduler._step_count += steps - 1
         scheduler.last_epoch, steps = scheduler.last_epoch + steps - 1, 1
     for _ in range(steps):
         scheduler.step()
@@ -151,7 +153,8 @@ def length_of(scheduler: Any) -> int | None:
             return None
         case lr_scheduler.ConstantLR():
             return None
-    return next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
+    named = next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
+    return named if named and not only_rises(scheduler, named) else own_end(scheduler)
 
 
 def step_at(scheduler: LRScheduler, length: int, progress: float) -> int:
