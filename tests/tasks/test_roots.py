@@ -34,6 +34,10 @@ def test_a_root_trains_in_any_units(name, spreads):
     assert trained_r2(ROOTS[name], spreads) > 0.99
 
 
+def test_so_does_a_root_beside_an_absolute_error():
+    assert trained_r2(lambda outputs, y: ROOTS["plain"](outputs, y) + F.l1_loss(outputs, y), (70.0, 70.0)) > 0.99
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a mean's root, or a whole part of it, is known")
 def test_so_does_a_root_with_any_weight():
     assert trained_r2(lambda outputs, y: 0.7 * F.mse_loss(outputs, y).sqrt(), (50.0, 50.0)) > 0.99

@@ -141,7 +141,8 @@ def _compare(
         found, weight = (slopes, gradient.abs().sum()) if slopes else _slopes_of(error.detach(), gradient)
         is_root = (
             found == SLOPES["mse_loss"]
-            and all(layer.slopes == ROOT or not layer.trained_batches for layer in origin.units)  # not by chance
+            # A square whose weight is constant must not pass for a root by chance, as its error falls.
+            and not any(layer.trained_batches and layer.slopes in (None, found) for layer in origin.units)
             and _is_root(error.detach(), weight, is_squared=bool(slopes))
         )
         if not gradient.isfinite().all() and any(layer.slopes == ROOT for layer in origin.units):
