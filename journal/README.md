@@ -698,3 +698,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [With weights after the labels, the passes did not wait for a site's own classes](bug-weights-after-labels-get-no-wait.md)
 - [Where the headline was an error or a loss, the seal underrated what an absent site loses](bug-seal-underrates-an-absent-sites-loss.md)
 - [Tests of the commands, the daemon and the network that could fail by chance](bug-tests-that-could-fail-by-chance.md)
+- [A rate that was set to 0 by hand never rose again](bug-rate-from-0-stays-0.md)
+- [A scheduler of one's own class ran past its end](bug-own-scheduler-is-not-stretched.md)
+- [With RMSE as the loss, the gradient shrank in mid-run and Adam stalled](bug-root-of-squares-stalls-adam.md)
+- [Lightning's weight averaging was saved in place of the final model](bug-lightning-average-replaces-the-final-model.md)
