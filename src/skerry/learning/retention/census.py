@@ -12,6 +12,7 @@ FEW_ROWS = 32  # in the whole fleet
 TINY_SHARE = 1e-4  # of the rows: a site meets such a class about ten times in a run
 SMALL_SHARE = 0.1  # of an even share
 FALL, COMMON_SHARE = 3.0, 0.1  # by which a class has become rarer than it was taught, unless it still has this share
+MISSING_SLACK = 2.0  # other sites may miss so many times as many labels as this one
 UNRECORDED = Taught()
 
 
@@ -20,8 +21,13 @@ class Census:
 
     def __init__(self, rows: int, sites: int, taught: Taught = UNRECORDED) -> None:
         self._sites, self._taught = sites, np.array([taught.shares, taught.rows])
-        self._sums = np.zeros(0)
+        self._sums, self._is_renumbered = np.zeros(0), False
         self._totals = np.array([0.0, rows])  # the rows that were counted, and those that a site has
+
+    def renumber(self, is_renumbered: bool) -> None:
+        """The counts so far are of other classes. So is the parent's record, which goes by the batches' labels."""
+        if is_renumbered != self._is_renumbered:
+            self._sums, self._is_renumbered = np.zeros(0), is_renumbered
 
     def count(self, labels: NDArray[np.float64], rows: int) -> None:
         if len(self._sums) != len(labels):
@@ -45,7 +51,7 @@ class Census:
 
     @property
     def _old(self) -> NDArray[np.float64]:
-        return np.pad(self._taught, [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
+        return np.pad(self._taught * (not self._is_renumbered), [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
 
     @property
     def _shares(self) -> NDArray[np.float64]:
@@ -54,11 +60,15 @@ class Census:
     @property
     def scarce(self) -> NDArray[np.bool_]:
         """A small class of which the parent has no record is taken to have been larger."""
-        shares, rows = self._shares, self._totals[1] * self._sites
-        old_shares, old_rows = self._old
-        is_rarer = (old_shares > FALL * shares) & (shares < COMMON_SHARE)
+        shares, rows, old_rows = self._shares, self._totals[1] * self._sites, self._old[1]
         has_fewer = ((old_rows > FALL * shares * rows) | (old_rows == 0)) & (shares * len(shares) < SMALL_SHARE)
-        return np.asarray(is_rarer | has_fewer | (shares < max(TINY_SHARE, FEW_ROWS / rows)))
+        return np.asarray(has_fewer | self._is_rarer_or_tiny)
+
+    @property
+    def _is_rarer_or_tiny(self) -> NDArray[np.bool_]:
+        shares, rows = self._shares, self._totals[1] * self._sites
+        is_rarer = (self._old[0] > FALL * shares) & (shares < COMMON_SHARE)
+        return np.asarray(is_rarer | (shares < max(TINY_SHARE, FEW_ROWS / rows)))
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
         values = np.append(self._totals, self._sums).astype(np.float32)
@@ -76,3 +86,34 @@ class Census:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Up to 0.8.0 the sums had a second row."""
         self._sums, self._totals = np.array(state["sums"], ndmin=2)[0], np.array(state["totals"])
+
+
+class DownCensus(Census):
+    """Of the rows in which each flag is down. It counts only this site's, and infers the fleet's from `ups`."""
+
+    def __init__(self, ups: Census) -> None:
+        super().__init__(0, ups._sites)
+        self._ups, self._missing = ups, np.zeros(())
+
+    def count_missing(self, labels: NDArray[np.float64]) -> None:
+        self._missing, self._totals[1] = self._missing + labels, self._ups._totals[1]
+
+    @property
+    def has_rows(self) -> NDArray[np.bool_]:
+        return np.asarray(self._shares > 0)
+
+    @property
+    def _old(self) -> NDArray[np.float64]:
+        shares = self._ups._old[0]
+        return np.array([np.where(shares > 0, 1 - shares, 0).clip(0), 0 * shares])
+
+    @property
+    def _shares(self) -> NDArray[np.float64]:
+        """`ups` has no missing labels, and all rows of a target that varies."""
+        not_up = 1 - self._ups._shares - MISSING_SLACK * self._missing / max(self._totals[0], 1)
+        return np.asarray(np.maximum(not_up, super()._shares / self._sites))
+
+    @property
+    def scarce(self) -> NDArray[np.bool_]:
+        """A record rounds any share near 1 to 1, so a flag that is seldom down may always have been."""
+        return self._is_rarer_or_tiny & (self._ups._shares > self._shares)

@@ -6,7 +6,7 @@ model calls `see` and `add_gradient`, which do nothing unless the model was give
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import numpy as np
@@ -14,13 +14,14 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import for_model
-from skerry.data.devices import is_device_error
+from skerry.data.devices import is_device_error, tolerated
 from skerry.data.nested import leaves, with_leaves
 from skerry.errors import BadInput
 from skerry.formats.lineage import Inheritance
 from skerry.learning.retention.census import Census
 from skerry.learning.retention.matching import Losses, Matching
-from skerry.learning.retention.odds import labels_in, reading_of
+from skerry.learning.retention.numbering import Numbering
+from skerry.learning.retention.odds import Reading, labels_in, reading_of, scores_in
 from skerry.learning.retention.twin import Call, Inputs, Twin
 from skerry.tasks.conversion import converted_for, readings_of
 from skerry.tasks.undo import random_state_kept
@@ -44,6 +45,7 @@ def keep(model: nn.Module, parent: Callable[[], nn.Module], rows: int, sites: in
     inherited = layout.inheritance if (layout := converted_for(model)) else Inheritance()
     keeper = vars(model)[_KEEPER] = Keeper(model, parent, Census(rows, sites, inherited.taught), seed, inherited)
     model.register_forward_pre_hook(_note_call, with_kwargs=True, prepend=True)
+    model.register_forward_hook(_note_outputs)
     return keeper
 
 
@@ -59,6 +61,7 @@ def see(model: nn.Module, batch: Batch) -> Batch:
     """Each batch that trains, before it does, and never one that is withheld. Returns it."""
     if (keeper := vars(model).get(_KEEPER)) and not keeper.is_off:
         keeper.given, keeper.whole, keeper.call = batch, with_leaves(batch, leaves(batch)), None
+        keeper.outputs = []
     return batch
 
 
@@ -82,6 +85,17 @@ def _note_call(model: nn.Module, args: Any, kwargs: Any) -> None:
         keeper.call = with_leaves((args, kwargs), (_copied(each, model) for each in leaves((args, kwargs))))
 
 
+def _note_outputs(model: nn.Module, _: Any, outputs: Any) -> None:
+    """Those of the noted call, and later their gradient, which shows what the loss has made of the labels."""
+    if torch.compiler.is_compiling() or not torch.is_grad_enabled():
+        return
+    if (keeper := vars(model).get(_KEEPER)) and keeper.given is not None and keeper.call and not keeper.outputs:
+        with tolerated(), torch._C.DisableTorchFunction():
+            if (scores := scores_in(outputs)) is not None and scores.requires_grad:
+                keeper.outputs.append(scores.detach())
+                scores.register_hook(keeper.outputs.append)  # type: ignore[no-untyped-call]
+
+
 def _copied(leaf: object, model: nn.Module) -> object:
     if not isinstance(leaf, Tensor):
         return leaf
@@ -102,11 +116,13 @@ class Keeper:
     given: Any = None  # the very batch that the loop or the loss has
     whole: Any = None  # and all that it held at first
     call: Call | None = None
+    outputs: list[Tensor] = field(default_factory=list)  # of that call, and then their gradients
     is_off: bool = False  # as it is for quantities
 
     def __post_init__(self) -> None:
         self._matching: Matching | None = None
         self._twin: Twin | None = None
+        self._numbering = Numbering()
         self._errors_in_a_row = self._steps = 0
         self._mean_square = (
             0.0  # of the length of the task's gradient, which a rare fault raises as it shakes the model
@@ -162,6 +178,8 @@ class Keeper:
             self._take_for_quantities()
             return None
         rows = Inputs(call or (for_model(batch[:-1], self.model), {}), len(labels))
+        if self._matching and self._matching.reading.is_refuted(labels):
+            self._matching = None
         if self._matching is None and len(labels) > 1:
             with random_state_kept(), torch._C._EnableTorchFunction():  # by which its check turns dropout off
                 self._twin = twin = self._twin or Twin(self.parent(), self.model)
@@ -170,11 +188,22 @@ class Keeper:
                 return None
             self._matching = Matching(twin, reading, self.census, self.seed, self.inherited)
             readings_of(self.model).keeps_classes = True
+        if self._matching:
+            labels = self._as_in_the_loss(labels, self._matching.reading)
         if self._matching and (truths := self._matching.reading.truths(labels)) is not None:
             return self._matching.losses(rows, labels, truths, weight)
         if self._matching:
             self._take_for_quantities()
         return None
+
+    def _as_in_the_loss(self, labels: Tensor, reading: Reading) -> Tensor:
+        if reading.has_flags or reading.is_one_hot:
+            return labels
+        if len(self.outputs) > 1:
+            with tolerated():
+                self._numbering.see(reading, labels, self.outputs[0], self.outputs[-1])
+        self.census.renumber(self._numbering.is_changed)
+        return self._numbering.applied(labels)
 
     def _take_for_quantities(self) -> None:
         """Unless the parent is known to have classes. Then it is this batch that is odd."""

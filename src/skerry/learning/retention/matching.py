@@ -1,6 +1,7 @@
 """The loss that holds a model's odds for scarce classes to its parent's, on real rows and made ones."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from skerry.formats.lineage import Inheritance
-from skerry.learning.retention.census import Census
+from skerry.learning.retention.census import Census, DownCensus
 from skerry.learning.retention.made_rows import ARRIVED, Stock
 from skerry.learning.retention.mistakes import FAR, LEAST_RECALL, Mistakes
 from skerry.learning.retention.odds import Reading
@@ -39,12 +40,24 @@ class Matching:
         self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
         self._mistakes = Mistakes(census, reading.classes, reading.device)
         self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over LEAST_RECALL
+        self._mirror: Matching | None = None  # for flags that are hardly ever down
+        if reading.has_flags and not reading.is_mirrored:
+            self._mirror = Matching(twin, replace(reading, is_mirrored=True), DownCensus(census), seed, inherited)
 
     def losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
         """Also counts these rows. None while no class that the parent knows is scarce."""
+        up = self._scarce_losses(rows, labels, truths, weight)
+        down = self._mirror._scarce_losses(rows, 1 - labels.float(), 1 - truths, weight) if self._mirror else None
+        if not (up and down):
+            return up or down
+        return Losses(up.keeping + down.keeping, up.plain, torch.stack([up.errors[0] + down.errors[0], up.errors[1]]))
+
+    def _scarce_losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
         census.count(_summed(marks), truths.shape[0] * truths.shape[1])
+        if isinstance(census, DownCensus):
+            census.count_missing(_summed(truths.isnan().float()))
         may_be_known = self._stock.may_be_known | census.was_learned
         may_be_known &= self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
         if not (is_kept := census.scarce & may_be_known).any():

@@ -13,6 +13,7 @@ from skerry.errors import BadInput
 from skerry.tasks.outputs import are_chances, line_up
 
 LEAST_CHANCE = 1e-7
+SURELY_UP = 0.75  # a label, which may have been smoothed
 LEAST_SPAN = 2.5  # between a typical row's highest and lowest logits
 LEAST_LEAD = 0.25  # in the share of rows that the model gets right, of the labels over any other tensor
 MOST_LEVELS = 5  # in one batch's flags, if they are smoothed, mixed and missing. More are quantities
@@ -31,11 +32,12 @@ class Reading:
     gives_chances: bool
     is_one_hot: bool  # the labels of classes have a column for each
     device: torch.device
+    is_mirrored: bool = False  # its logits are those of each flag being down
 
     @classmethod
     def of(cls, outputs: Any, labels: Tensor) -> "Reading | None":
         """None unless the labels could be those of classes or flags. The outputs must have their graph."""
-        if (scores := _scores(outputs)) is None or len(scores) != len(labels):
+        if (scores := scores_in(outputs)) is None or len(scores) != len(labels):
             return None
         chances, width = bool(are_chances(scores)), scores.shape[-1] if scores.ndim > 1 else 1
         if line_up(scores, labels):
@@ -47,12 +49,12 @@ class Reading:
         return None
 
     def logits(self, outputs: Any) -> Tensor:
-        scores = _scores(outputs)
+        scores = scores_in(outputs)
         assert scores is not None
         scores = (scores[:, None] if scores.ndim == 1 else scores.movedim(self.axis, -1)).float()
         if self.gives_chances:
             scores = scores.logit(LEAST_CHANCE) if self.has_flags else (scores + LEAST_CHANCE**4).log()
-        return scores.reshape(len(scores), -1, scores.shape[-1])
+        return (-scores if self.is_mirrored else scores).reshape(len(scores), -1, scores.shape[-1])
 
     def odds(self, logits: Tensor) -> Tensor:
         if self.has_flags:
@@ -76,6 +78,13 @@ class Reading:
             return None
         truths = functional.one_hot(known.long(), self.classes).float()
         return truths.masked_fill(is_missing[..., None], torch.nan).reshape(shape)
+
+    def is_refuted(self, labels: Tensor) -> bool:
+        """Flags pass for one-hot labels while one is up in every row, and the others are down."""
+        if not self.is_one_hot:
+            return False
+        is_up = labels.reshape(-1, self.classes) > SURELY_UP
+        return bool(is_up.all(0).any() and (is_up.sum(1) > 1).any())
 
     def is_decided(self, logits: Tensor) -> bool:
         """Not where they come from a new layer, or stand for quantities, such as shares between 0 and 1."""
@@ -143,6 +152,6 @@ def _tensors(batch: Any) -> list[Tensor]:
     return [each for each in leaves(batch) if isinstance(each, Tensor)]
 
 
-def _scores(outputs: Any) -> Tensor | None:
+def scores_in(outputs: Any) -> Tensor | None:
     """Of several outputs, the first."""
     return next((each for each in leaves(outputs) if isinstance(each, Tensor) and each.ndim), None)
