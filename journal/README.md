@@ -584,6 +584,8 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [After whole passes, one finished neighbour could not serve a latecomer](bug-one-neighbour-was-not-enough.md)
 - [A restored authority gave away the overlay address of a site that had left](bug-overlay-address-reused.md)
 - [A parent's false alarms could not be unlearned](bug-parents-false-alarms-held.md)
+- [An absent class was forgotten if the loss renumbered the labels](bug-loss-renumbers-labels.md)
+- [A fault that is logged as a flag of 0 was forgotten](bug-flag-that-is-never-down.md)
 - [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
 - [A class that no made row reached was not kept](bug-unreached-class-taken-for-spare.md)
 - [A new unit went unnoticed in a column that mostly reads 0](bug-new-unit-in-a-resting-column.md)
