@@ -87,6 +87,28 @@ def test_labels_that_are_the_outputs_numbers_are_never_renumbered(monkeypatch, p
     assert changes == [False] * 30
 
 
+def month_in_raw_units(call):
+    def loss(model, batch):
+        return functional.cross_entropy(call(model, (batch[0] - 128) / 20), batch[1])
+
+    recipe = Recipe(model := child_of(parent_of("classes")), None, loss=loss, pretrained=True)
+    for step in range(STEPS):
+        features, labels = draw(32, THIS_MONTH)
+        recipe.step((128 + 20 * features, labels), step / STEPS)
+    keeper.let_go(model)
+    assert "forward" not in vars(model)
+    assert all(recalls(model)[:4] > recalls(parent_of("classes"))[:4] - 5), recalls(model)
+
+
+def test_absent_faults_are_kept_although_the_loss_prepares_the_inputs_and_calls_forward():
+    month_in_raw_units(lambda model, features: model.forward(features))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model itself is never called")
+def test_so_they_are_if_it_calls_only_the_models_parts():
+    month_in_raw_units(lambda model, features: model[3:](model[:3](features)))
+
+
 def first_is_ok(flags):
     return torch.cat([1 - flags[:, :1], flags[:, 1:]], 1)
 

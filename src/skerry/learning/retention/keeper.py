@@ -7,6 +7,7 @@ model calls `see` and `add_gradient`, which do nothing unless the model was give
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -51,6 +52,8 @@ def keep(model: nn.Module, parent: Callable[[], nn.Module], rows: int, sites: in
 
 def let_go(model: nn.Module) -> None:
     vars(model).pop(_KEEPER, None)
+    if getattr(vars(model).get("forward"), "func", None) is _noted_forward:
+        del model.forward
 
 
 def census_of(model: nn.Module) -> Census | None:
@@ -78,7 +81,8 @@ def _note_call(model: nn.Module, args: Any, kwargs: Any) -> None:
     """A loop or a loss may change a batch before the model gets it."""
     if torch.compiler.is_compiling() or not torch.is_grad_enabled():
         return
-    keeper = vars(model).get(_KEEPER)
+    if keeper := vars(model).get(_KEEPER):
+        keeper.watch()
     if keeper and keeper.call is None and (labels := labels_in(keeper.batch)) is not None:
         if not any(isinstance(each, Tensor) and each.shape[:1] == labels.shape[:1] for each in leaves((args, kwargs))):
             return
@@ -94,6 +98,13 @@ def _note_outputs(model: nn.Module, _: Any, outputs: Any) -> None:
             if (scores := scores_in(outputs)) is not None and scores.requires_grad:
                 keeper.outputs.append(scores.detach())
                 scores.register_hook(keeper.outputs.append)  # type: ignore[no-untyped-call]
+
+
+def _noted_forward(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
+    """For a loss that calls `forward` itself, which runs no hook."""
+    _note_call(model, args, kwargs)
+    _note_outputs(model, args, outputs := type(model).forward(model, *args, **kwargs))
+    return outputs
 
 
 def _copied(leaf: object, model: nn.Module) -> object:
@@ -127,7 +138,7 @@ class Keeper:
         self._mean_square = (
             0.0  # of the length of the task's gradient, which a rare fault raises as it shakes the model
         )
-        self._is_due = True
+        self._is_due, self._is_watched = True, False
         self._errors = np.zeros(2)
         self._sizes = np.zeros(2)  # of recent gradients: the task's or the loop's, and those of cross-entropy
 
@@ -149,10 +160,18 @@ class Keeper:
         self.census.load_state_dict(state)
         self._steps, self._mean_square = state["steps"], state["mean_square"]
 
+    def watch(self) -> None:
+        """The model's calls are heard of from now on. Any earlier rows were the batch's, which it may never meet."""
+        if not self._is_watched:
+            self._is_watched, self._matching = True, None
+            self._errors, self._sizes = np.zeros(2), np.zeros(2)
+
     def add_gradient(self, is_step: bool) -> None:
         if not (trained := [each for each in self.model.parameters() if each.grad is not None]):
             return
         batch, call, self.given, self.whole = self.batch, self.call, None, None
+        if not self._is_watched and "forward" not in vars(self.model):
+            self.model.forward = partial(_noted_forward, self.model)
         if self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW and self._errors_in_a_row % RETRY_EVERY:
             self._errors_in_a_row += 1
             return
