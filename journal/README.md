@@ -586,6 +586,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A parent's false alarms could not be unlearned](bug-parents-false-alarms-held.md)
 - [An absent class was forgotten if the loss renumbered the labels](bug-loss-renumbers-labels.md)
 - [A fault that is logged as a flag of 0 was forgotten](bug-flag-that-is-never-down.md)
+- [An absent class was forgotten if the loss prepared its inputs and called `forward`](bug-forward-runs-no-hook.md)
 - [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
 - [A class that no made row reached was not kept](bug-unreached-class-taken-for-spare.md)
 - [A new unit went unnoticed in a column that mostly reads 0](bug-new-unit-in-a-resting-column.md)
