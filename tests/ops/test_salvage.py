@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -16,6 +17,8 @@ from skerry.daemon.learner import FolderLearner
 from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.statistics.scales import UNJUDGED
+from skerry.merge.learner import NothingToContribute
 from skerry.ops.salvage import plan_salvage
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.files import read_manifest, write_state
@@ -129,6 +132,28 @@ def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
     project.await_event("north", "finished")
     contributors = read_manifest(project.bundle("north").final_path).contributors
     assert {each.site: each.steps for each in contributors} == {name: n for n, name in enumerate(SITES, 1)}
+
+
+@pytest.mark.parametrize(
+    ("refused", "contributors", "contributes"),
+    [(UNJUDGED, 0, True), (None, 0, True), (UNJUDGED, 3, False), (UNJUDGED, None, False), ("far readings", 0, False)],
+)
+def test_sites_that_never_met_are_salvaged_if_that_left_no_model(project, refused, contributors, contributes):
+    async def at_once(*_):
+        pass
+
+    project.provision()
+    with (bundle := project.bundle("north")).occupy():
+        weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
+        label = Label(steps=5, weight=100, typical_weight=100, behind=False, refused=refused, doubted=UNJUDGED)
+        Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
+        event = {"time": 1, "event": "started" if contributors is None else "manifest", "contributors": contributors}
+        bundle.events_path.write_text(json.dumps(event) + "\n")
+    salvage(project)
+    trainer = SimpleNamespace(wait_for=at_once, patience_s=1)
+    outcome = nullcontext() if contributes else pytest.raises(NothingToContribute, match=refused)
+    with (bundle := project.bundle("north")).occupy(), outcome:
+        assert asyncio.run(FolderLearner(bundle, trainer, unheard).freeze()).steps == 5
 
 
 def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):

@@ -4,14 +4,17 @@ import asyncio
 from contextlib import suppress
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.daemon.desk import SiteDesk
+from skerry.daemon.event_log import read_events
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
 from skerry.errors import BadInput
-from skerry.fleet.bundle import PLAN_FILE, Bundle, file_digest
+from skerry.fleet.bundle import EVENTS_FILE, PLAN_FILE, Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.migration import read_plan
@@ -71,6 +74,8 @@ class FolderLearner:
         if checkpoint is None or checkpoint.label.steps == 0:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
+        if label.doubted and label.refused in (None, label.doubted) and await self._had_no_contributor():
+            label = replace(label, refused=None, doubted=None)
         if label.refused:
             raise NothingToContribute(label.refused)
         if label.behind:
@@ -115,6 +120,15 @@ class FolderLearner:
                 plan = await patiently_in_thread(lambda: read_plan(folder / PLAN_FILE))
                 return [plan.sites[index] for index in stuck.gone if plan.digest == stuck.plan]
         return []
+
+    async def _had_no_contributor(self) -> bool:
+        """Of the stuck run. Sites that nobody judged are then all there is, and contribute as without gossip."""
+        if (folder := self._bundle.salvaged_state_dir) is None:
+            return False
+        with suppress(OSError):
+            events = await patiently_in_thread(lambda: list(read_events(folder.with_name(EVENTS_FILE))))
+            return any(each["event"] == "manifest" and each.get("contributors") == 0 for each in events)
+        return False
 
     async def _last_checkpoint(self) -> Checkpoint | None:
         """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""
