@@ -203,6 +203,22 @@ def test_a_cosine_that_turns_between_two_epochs_ends_at_its_floor():
     assert length_of(scheduler) == 4 * 63
 
 
+@pytest.mark.parametrize("period", [40_000, 50_000, 100_000])
+def test_nor_do_very_long_restarts_run_away(period):
+    def restarts(at):
+        return 0.01 + 0.99 * (1 + math.cos(math.pi * (at % period) / period)) / 2
+
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), restarts)) is None
+
+
+def test_very_long_restarts_under_a_cosine_end_with_it():
+    def factor(at):
+        epoch = at // 1563
+        return (1 + math.cos(math.pi * (epoch % 50) / 50)) * (1 + math.cos(math.pi * epoch / 250)) / 4
+
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), factor)) == pytest.approx(250 * 1563, rel=1e-3)
+
+
 @pytest.mark.parametrize("batches", [63, 390, 782, 1563])
 @pytest.mark.parametrize("period", [10, 30])
 def test_endless_restarts_by_epochs_have_no_end(period, batches):

@@ -70,7 +70,8 @@ def _end_of(factor: Factor) -> int | None:
     floor, is_mirrored = turns[0]
     if is_mirrored or _runs_away(factor, floor):
         return floor
-    return None if end and turns[1:] and _rises(factor, end) else end
+    is_cycle = end and turns[1:] and (_value(factor, end) or 0) >= (_value(factor, floor) or 0) and _rises(factor, end)
+    return None if is_cycle else end
 
 
 def _turns(factor: Factor) -> Iterator[tuple[int, bool]]:
@@ -89,8 +90,8 @@ def _turns(factor: Factor) -> Iterator[tuple[int, bool]]:
 
 def _runs_away(factor: Factor, floor: int) -> bool:
     """Whether it climbs from there without bound, as a square does after the end that its loop meant."""
-    values = [_value(factor, step) or 0 for step in _steps(floor, LONGEST, 1, floor)]
-    return values == sorted(values) and values[-1] > 1.2 * values[-2]
+    values = [_value(factor, step) or 0 for step in _steps(floor, LONGEST, GLANCE_SHARE, floor)]
+    return values == sorted(values) and values[-1] > 1.2 * (_value(factor, LONGEST // 2) or 0)
 
 
 def _last_floor(factor: Factor) -> int | None:
