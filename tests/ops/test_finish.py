@@ -66,7 +66,7 @@ def test_nor_does_repeating_it_from_another_copy_of_the_bundle_end_aligning(proj
         assert not skerry_json("finish", observer)["quick"] and orders
 
 
-@pytest.mark.parametrize("sign", ["named", "no quorum", "no trainers", "one holds"])
+@pytest.mark.parametrize("sign", ["named", "no quorum", "no trainers", "few trainers", "one holds"])
 def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypatch, sign):
     project.provision()
     cutoff_s, orders = project.bundle("north").plan.cutoff_s, []
@@ -74,7 +74,7 @@ def test_a_first_order_does_not_end_passes_that_wait_for_sites(project, monkeypa
     async def ask(site, request, kind):
         orders.extend(filter(None, [request.order]))
         wait = {"is_stalled": sign == "named" and not site, "awaited": (1, 2) * (sign == "no quorum")}
-        wait["lacks_trainer"] = sign == "no trainers"
+        wait["lacks_trainer"] = sign == "no trainers" or (sign == "few trainers" and site > 1)
         is_holding = sign == "one holds" and not site
         return FinishReply(cutoff_s, cutoff_s + 1, True, is_holding=is_holding, absent=(0,), number=site == 0, **wait)
 

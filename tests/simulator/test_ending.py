@@ -86,7 +86,8 @@ def test_the_passes_go_on_once_all_trainers_work_again(whole, cells, fault, pass
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1
 
 
-def test_a_site_tells_finish_at_once_that_its_whole_passes_lack_a_trainer():
+@pytest.mark.parametrize("passes", [0, 3])
+def test_a_site_tells_finish_at_once_that_its_whole_passes_lack_a_trainer(passes):
     def lacking():
         async def ask(machine):
             replies.append(await machine.incarnation.site._router.answer(ORDERER, Finish(None)))
@@ -99,8 +100,11 @@ def test_a_site_tells_finish_at_once_that_its_whole_passes_lack_a_trainer():
         return {reply.lacks_trainer for reply in replies}
 
     with fleet_of(True, 2) as (fleet, trouble):
-        make_passes(fleet, 3)
-        assert lacking() == {False}
+        if passes:
+            make_passes(fleet, passes)
+            assert lacking() == {False}
+        else:
+            run_to(fleet, "frozen")
         heal = trouble.upset_trainers(range(8), "fails")
         fleet.run_for(0.01)
         assert lacking() == {True}

@@ -254,7 +254,7 @@ class FinishReply(Message, frozen=True):
     number: Count = 0  # of its order
     is_stalled: bool = False  # its passes wait for a majority of the cells, or for trainers
     down: tuple[Count, ...] = ()  # the members that it cannot reach
-    lacks_trainer: bool = False  # for whole passes that have begun
+    lacks_trainer: bool = False  # for whole passes that are not over
 
 
 class Survey(Message, frozen=True, tag=12):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import random
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -16,6 +16,7 @@ from skerry.fleet.units import format_duration
 from skerry.formats.documents import read_json
 from skerry.formats.messages import Finish, FinishReply, Order
 from skerry.formats.plan import Plan
+from skerry.merge.visits.caller import READY_SHARE
 from skerry.net.tls.signatures import sign_order
 from skerry.net.transport import Unreachable
 from skerry.ops.observer import observing
@@ -159,9 +160,14 @@ def _absent(replies: dict[int, FinishReply]) -> set[int]:
 
 
 def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
-    """Sites take a while to name that wait, so the cells that have a quorum and a trainer are counted too."""
-    able = {site for site, reply in replies.items() if not (reply.awaited or reply.lacks_trainer)}
-    cells = sum(not able.isdisjoint(cell) for cell in plan.cells)
+    """Sites take a while to name that wait, so the cells that have a quorum and their trainers are counted too."""
+
+    def is_able(cell: Iterable[int]) -> bool:
+        heard = [replies[site] for site in cell if site in replies]
+        trainers = sum(not reply.lacks_trainer for reply in heard)
+        return any(not reply.awaited for reply in heard) and trainers >= READY_SHARE * len(heard)
+
+    cells = sum(map(is_able, plan.cells))
     return cells < majority(len(plan.cells)) or any(reply.is_stalled for reply in replies.values())
 
 

@@ -156,7 +156,7 @@ class Visits:
 
     @property
     def lacks_trainer(self) -> bool:
-        return bool(self.ring.baton.number) and not (self._tasks.stopped or self._result or self._is_ready())
+        return not (self._tasks.stopped or self._result or self._is_ready())
 
     def waiting(self) -> list[Waiting]:
         context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
