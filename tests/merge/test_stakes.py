@@ -18,9 +18,12 @@ def wait_s(counts, away):
 
 
 def wait_by_records_s(records, away):
+    return stakes_of(records).wait_s(away, LEFT_S, SPARE_S, 0)
+
+
+def stakes_of(records):
     classes = dict(enumerate(records))
-    stakes = Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
-    return stakes.wait_s(away, LEFT_S, SPARE_S, 0)
+    return Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
 
 
 @pytest.mark.parametrize("sites", [4, 5, 8])
@@ -69,11 +72,11 @@ def test_a_light_site_with_many_rare_classes_of_its_own_is_awaited_until_the_dea
     assert wait_s(np.eye(16).repeat(64, axis=1), [15]) == LEFT_S
 
 
-def wait_by_batches_s(last, **known):
+def wait_by_batches_s(last, dtype=torch.int64, **known):
     """Four sites, whose batches have the site's own number before that tensor."""
     counters = [ClassCounter() for _ in range(4)]
     for site, counter in enumerate(counters):
-        counter.see((torch.ones(64, 2), torch.full((64,), site), last), **known)
+        counter.see((torch.ones(64, 2), torch.full((64,), site, dtype=dtype), last), **known)
     return wait_by_records_s([counter.shares for counter in counters], [1])
 
 
@@ -89,3 +92,17 @@ def test_a_regression_with_an_integer_input_is_not_taken_for_that():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mask is counted in place of the labels")
 def test_a_site_whose_rows_have_a_mask_after_their_labels_is_awaited():
     assert wait_by_batches_s(torch.arange(64) % 8 > 0) == LEFT_S
+
+
+def test_so_is_one_whose_labels_before_the_weights_are_floats():
+    assert wait_by_batches_s(torch.linspace(0.5, 1.5, 64), torch.float32) == LEFT_S
+
+
+def test_a_site_that_only_may_have_classes_of_its_own_sets_no_pace():
+    assert not stakes_of(4 * [encode_shares(np.full(304, 1 / 304))]).has_own_classes([1])
+
+
+def test_one_common_class_of_a_tiny_site_is_not_taken_for_a_large_share_of_a_thousand():
+    counts = np.ones((600, 1000))
+    counts[0, 7] = 100
+    assert wait_s(counts, [0]) == 0

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.class_shares import encode_shares
+from skerry.formats.class_shares import UNNAMED, encode_shares
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
 from skerry.formats.traces import OwnScores
@@ -291,3 +291,19 @@ def test_a_small_saving_in_a_tasks_own_loss_is_not_worth_an_absent_sites_class(a
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says how large that loss can get")
 def test_nor_is_it_worth_an_absent_sites_readings():
     assert not verdict(by_loss(0.02, 0.001, 3), None, fleet(3, 1)).ships
+
+
+def test_an_absent_site_with_the_judges_300_classes_loses_none_of_them():
+    assert verdict(by_loss(0.3, 0.02, 3), None, fleet(3, 1, *2 * [np.full(300, 1 / 300)])).ships
+
+
+@pytest.mark.parametrize(("average", "judges", "away", "ships"), [(0.02, 3, 1, 0), (2, 3, 1, 1), (0.02, 570, 30, 1)])
+def test_an_absent_site_that_cannot_name_its_classes_may_have_its_own(average, judges, away, ships):
+    sites = [each._replace(classes=UNNAMED) for each in fleet(judges, away)]
+    assert verdict(by_loss(average, average / 20, judges), None, sites).ships == ships
+
+
+@pytest.mark.parametrize(("average", "judges", "away", "ships"), [(0.98, 3, 1, 0), (0.4, 3, 1, 1), (0.98, 570, 30, 1)])
+def test_a_classifier_that_is_judged_by_its_loss_guards_an_absent_site_too(average, judges, away, ships):
+    sums = recalls([500] * 4, average, 0.999, judges, loss=0.05)
+    assert verdict(sums, Metric.named("loss"), fleet(judges, away)).ships == ships

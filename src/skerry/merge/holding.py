@@ -40,11 +40,11 @@ def spare_s(room_s: float, needed_s: float, held_s: float) -> float:
 
 
 class _Classes:
-    def __init__(self, sites: dict[int, tuple[int, bytes]]) -> None:
-        """Each site's rows and their shares. One with classes beyond `MOST_EXACT` names only its main ones."""
-        self.vague = {site for site, (_, classes) in sites.items() if not names_all_classes(classes)}
+    def __init__(self, sites: dict[int, tuple[int, bytes]], *, surely: bool = False) -> None:
+        """Each site's rows and their shares. Of classes that a record does not name, none counts `surely`."""
+        self.vague = {site for site, (_, classes) in sites.items() if surely and not names_all_classes(classes)}
         width = MOST_TOLD_APART if self.vague else MOST_EXACT
-        self.rows = {site: rows * decode_shares(each, width, surely=True) for site, (rows, each) in sites.items()}
+        self.rows = {site: rows * decode_shares(each, width, surely=surely) for site, (rows, each) in sites.items()}
         self._all_rows = sum(self.rows.values(), np.zeros(width))
         self._unnamed_rows = sum(max(0.0, sites[site][0] - self.rows[site].sum()) for site in self.vague)
 
@@ -53,8 +53,11 @@ class _Classes:
         if not sites or not (own := self._held_by(sites) > least_share).any():
             return 0.0, 0.0
         rows = self._all_rows
-        all_rows = rows.sum() + self._unnamed_rows
-        return float(own.sum() / np.count_nonzero(rows)), float(rows[own].sum() / all_rows)
+        count, all_rows = (
+            max(int(np.count_nonzero(rows)), MOST_EXACT * bool(self.vague)),
+            rows.sum() + self._unnamed_rows,
+        )
+        return float(own.sum() / count), float(rows[own].sum() / all_rows)
 
     def left_without(self, sites: Collection[int]) -> Present:
         held = self._held_by(sites)
@@ -88,18 +91,18 @@ class Stakes:
     ) -> float:
         """For how much longer, with `left_s` until the deadline, of which the remaining passes can spare `spare_s`."""
         away = [site for site in away if site not in self._excused]
-        classes, rows = self._recorded.shares(away, SOLE_SHARE)
+        classes, rows = self._named.shares(away, SOLE_SHARE)
+        unnamed = self._weight(self._named.vague.intersection(away)) / (self._weight(self._weights) or 1)
         is_vital = rows > OWN_CLASSES or 2 * self._weight(away) > self._weight(self._weights)
-        is_vital |= self._vague_share(away) > MUCH_WEIGHT
+        is_vital |= unnamed > MUCH_WEIGHT  # those rows may be of classes of their own too
         if is_vital or classes > OWN_CLASSES:
             return max(0.0, self.least_s - held_s, left_s if is_vital else spare_s)
         is_sample = among and len(away) >= REGION_SITES
         is_much = self._weight(away) > MUCH_WEIGHT * self._weight(among if is_sample else self._weights)
-        return max(0.0, spare_s) if is_much or self.has_own_classes(away) else 0.0
+        return max(0.0, spare_s) if is_much or unnamed > OWN_CLASSES or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:
-        """Or may have, among those that they do not name."""
-        return max(*self._known.shares(sites, OWN_SHARE), self._vague_share(sites)) > OWN_CLASSES
+        return max(self._known.shares(sites, OWN_SHARE)) > OWN_CLASSES
 
     def own_share(self, sites: Collection[int]) -> float:
         """Of all classes, unless they are too few to matter. It is the same at every site."""
@@ -112,12 +115,14 @@ class Stakes:
     def _weight(self, sites: Iterable[int]) -> int:
         return sum(self._weights.get(site, 0) for site in sites)
 
-    def _vague_share(self, sites: Collection[int]) -> float:
-        return self._weight(self._recorded.vague.intersection(sites)) / (self._weight(self._weights) or 1)
-
     @property
     def _contributed(self) -> dict[int, tuple[int, bytes]]:
         return {site: (self._weights[site], each) for site, each in self._classes.items() if each}
+
+    @cached_property
+    def _named(self) -> _Classes:
+        """It overrates what is a site's own, so it decides only how long the absent are awaited."""
+        return _Classes(self._contributed, surely=True)
 
     @cached_property
     def _recorded(self) -> _Classes:

@@ -26,7 +26,11 @@ class ClassCounter:
 
     def see(self, batch: Any, *, has_flags: bool = False, has_numbers: bool = False) -> None:
         """Whole numbers are classes, unless the model has an output for each: then it `has_flags` or `has_numbers`."""
-        self._may_be_weights = not (has_flags or has_numbers) and has_integers_before_labels(batch)
+        self._count(batch, has_flags=has_flags, has_numbers=has_numbers)
+        is_open = self._has_fractions and not (has_flags or has_numbers)
+        self._may_be_weights = is_open and has_integers_before_labels(batch)
+
+    def _count(self, batch: Any, *, has_flags: bool, has_numbers: bool) -> None:
         last = None if self._are_quantities else labels_in(batch)
         if last is None or last.is_nested or last.is_complex() or not last.numel():
             return

@@ -113,7 +113,9 @@ def labels_in(batch: Any) -> Tensor | None:
 
 
 def has_integers_before_labels(batch: Any) -> bool:
-    return any(not each.is_floating_point() for each in _before_labels(batch))
+    return any(
+        not (each.is_floating_point() and each.frac().any()) for each in _before_labels(batch) if not each.is_sparse
+    )
 
 
 def reading_of(outputs: Any, batch: Any, call: Any) -> Reading | None:

@@ -35,7 +35,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.class_means import decode_halves, decode_means
-from skerry.formats.class_shares import MOST_EXACT, decode_shares
+from skerry.formats.class_shares import MOST_EXACT, UNNAMED, decode_shares
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.setbacks import CLASS_POINTS
@@ -260,10 +260,9 @@ def _readings_margin(
         {s.region for s, gone in zip(sites, away, strict=True) if not gone},
     )
     is_apart = [each.region not in seen and sizes[each.region] > LONE_SITES for each in sites]
-    lone = max(shares.sum(), LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
     gain, most, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
     gain = abs(gain) if either_way else max(0.0, gain)
-    risks = np.where(is_apart, 1, lone)
+    risks = np.where(is_apart, 1, _lone_chance(sites, shares.sum()))
     risks = risks if either_way else _by_likeness(sums, sites, away, risks)
     return float((1 - shares.sum()) * gain + slight - most * (stakes * shares) @ risks)
 
@@ -298,7 +297,11 @@ def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Stand
         return _own_loss_margin(sums, sites, away) if any(away) and not average else 0.0
     judged, rows = np.array(average.sums[1]), np.array(sums.class_rows.sums[0])
     change = (np.array(final.sums[0]) - average.sums[0]) / np.where(judged > 0, judged, np.inf)
-    there, gone = _class_rows(sites, away, len(judged), add_up=average.kind == "classes")
+    there, gone = np.zeros((2, len(judged)))
+    for site, is_away in zip(sites, away, strict=True):
+        whole = decode_shares(site.classes, len(judged)).sum() if average.kind == "classes" else 1  # shares are rounded
+        held = (site.weight or site.rows) * decode_shares(site.classes, len(judged), surely=not is_away) / (whole or 1)
+        there, gone = (there, gone + held) if is_away else (there + held, gone)
     there = np.maximum(there, judged)
     if not (used := there + gone > 0).any():
         return 0.0
@@ -319,20 +322,20 @@ def _own_loss_margin(sums: Withheld, sites: Sequence[Standing], away: Sequence[b
     """The same where the judges can tell only the task's own loss. The records still have the sites' classes."""
     if (loss := sums.scores(sums.average).get("loss")) is None:
         return 0.0
-    there, gone = _class_rows(sites, away, MOST_EXACT, add_up=False)
-    rows = np.array([each.weight or each.rows for each in sites], np.float64)
-    saved = rows @ ~np.array(away) * max(0.0, sums.saving) + rows.sum() * SLIGHT_SHARE
-    return float(abs(loss) * saved - FORGOTTEN_NATS * gone @ _beyond(there, gone))
+    rows, is_away = np.array([each.weight or each.rows for each in sites], np.float64), np.array(away)
+    named = np.array(
+        [decode_shares(each.classes, MOST_EXACT, surely=gone) for each, gone in zip(sites, away, strict=True)]
+    )
+    there, gone = rows * ~is_away @ named, rows * is_away @ named
+    unnamed = rows * is_away @ [each.classes == UNNAMED for each in sites]
+    lost = gone @ _beyond(there, gone) + unnamed * _lone_chance(sites, rows @ is_away / rows.sum())
+    saved = rows @ ~is_away * max(0.0, sums.saving) + rows.sum() * SLIGHT_SHARE
+    return float(abs(loss) * saved - FORGOTTEN_NATS * lost)
 
 
-def _class_rows(sites: Sequence[Standing], away: Sequence[bool], width: int, *, add_up: bool) -> tuple[Floats, Floats]:
-    """Of each class, at the sites that are there and at those that are away. Their rounded shares may `add_up` to 1."""
-    there, gone = np.zeros((2, width))
-    for site, is_away in zip(sites, away, strict=True):
-        whole = decode_shares(site.classes, width).sum() if add_up else 1
-        held = (site.weight or site.rows) * decode_shares(site.classes, width, surely=not is_away) / (whole or 1)
-        there, gone = (there, gone + held) if is_away else (there + held, gone)
-    return there, gone
+def _lone_chance(sites: Sequence[Standing], share_away: float) -> float:
+    """That no judge is like an absent site."""
+    return max(share_away, LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
 
 
 def _beyond(there: Floats, gone: Floats) -> Floats:
@@ -375,8 +378,9 @@ def _gain(sums: Withheld, chosen: Metric | None, *, counts_rare: bool) -> tuple[
     name = sums.headline(chosen).name
     is_own = sums.own_weight or _lacks_headline(sums, chosen)
     if name not in (*IN_POINTS, "f1") or is_own or (sums.stands_in and sums.vote.rows):
-        if 0 < FORGOTTEN_LOSS * (unexplained := 100 - average.get("r2", -math.inf)) < 100:  # so it can lose far more
-            return sums.saving * unexplained, 100, SLIGHT_POINTS
+        missed = 100 - average.get("r2", average.get(_BALANCED.name, -math.inf))
+        if 0 <= FORGOTTEN_LOSS * missed < 100:  # so a site can lose far more
+            return sums.saving * missed, 100, SLIGHT_POINTS
         return sums.saving, FORGOTTEN_LOSS, SLIGHT_SHARE
     names = {name, _BALANCED.name} & final.keys() if counts_rare else {name}
     return max(final[each] - average[each] for each in names), 100 - min(0.0, average[name]), SLIGHT_POINTS
