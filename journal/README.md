@@ -705,3 +705,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A scheduler of one's own class ran past its end](bug-own-scheduler-is-not-stretched.md)
 - [With RMSE as the loss, the gradient shrank in mid-run and Adam stalled](bug-root-of-squares-stalls-adam.md)
 - [Lightning's weight averaging was saved in place of the final model](bug-lightning-average-replaces-the-final-model.md)
+- [If no site had met another, not even a salvage gave a model](bug-sites-that-never-met-cannot-be-salvaged.md)
