@@ -145,7 +145,7 @@ def test_sites_that_never_met_are_salvaged_if_that_left_no_model(project, refuse
     project.provision()
     with (bundle := project.bundle("north")).occupy():
         weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
-        label = Label(steps=5, weight=100, typical_weight=100, behind=False, refused=refused, doubted=UNJUDGED)
+        label = Label(steps=5, weight=100, typical_weight=100, behind=bool(refused), refused=refused, doubted=UNJUDGED)
         Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
         event = {"time": 1, "event": "started" if contributors is None else "manifest", "contributors": contributors}
         bundle.events_path.write_text(json.dumps(event) + "\n")

@@ -211,6 +211,14 @@ def test_nor_do_very_long_restarts_run_away(period):
     assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), restarts)) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it restarts only once before the strides")
+def test_endless_restarts_in_very_long_cycles_have_no_end():
+    def restarts(at):
+        return 0.01 + 0.99 * (1 + math.cos(math.pi * (at // 5005 % 50) / 50)) / 2
+
+    assert length_of(lr.LambdaLR(torch.optim.SGD([torch.zeros(1)]), restarts)) is None
+
+
 def test_very_long_restarts_under_a_cosine_end_with_it():
     def factor(at):
         epoch = at // 1563

@@ -50,7 +50,7 @@ class Label(Struct, frozen=True, kw_only=True):
     steps: int
     weight: int
     typical_weight: float
-    behind: bool  # the site had not yet caught up with its peers' model
+    behind: bool  # the site had not yet caught up with its peers' model, or was refused
     correction: Correction | None = None  # which the weights include
     refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
     doubted: str | None = None  # why they must not be shared yet, which a meeting with a peer may still change

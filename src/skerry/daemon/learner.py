@@ -75,7 +75,7 @@ class FolderLearner:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
         if label.doubted and label.refused in (None, label.doubted) and await self._had_no_contributor():
-            label = replace(label, refused=None, doubted=None)
+            label = replace(label, refused=None, doubted=None, behind=label.behind and not label.refused)
         if label.refused:
             raise NothingToContribute(label.refused)
         if label.behind:

@@ -53,11 +53,8 @@ class _Classes:
         if not sites or not (own := self._held_by(sites) > least_share).any():
             return 0.0, 0.0
         rows = self._all_rows
-        count, all_rows = (
-            max(int(np.count_nonzero(rows)), MOST_EXACT * bool(self.vague)),
-            rows.sum() + self._unnamed_rows,
-        )
-        return float(own.sum() / count), float(rows[own].sum() / all_rows)
+        count = max(int(np.count_nonzero(rows)), MOST_EXACT * bool(self.vague))
+        return float(own.sum() / count), float(rows[own].sum() / (rows.sum() + self._unnamed_rows))
 
     def left_without(self, sites: Collection[int]) -> Present:
         held = self._held_by(sites)

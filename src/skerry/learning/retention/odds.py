@@ -113,9 +113,8 @@ def labels_in(batch: Any) -> Tensor | None:
 
 
 def has_integers_before_labels(batch: Any) -> bool:
-    return any(
-        not (each.is_floating_point() and each.frac().any()) for each in _before_labels(batch) if not each.is_sparse
-    )
+    others = (each for each in _before_labels(batch) if each.layout == torch.strided and not each.is_nested)
+    return any(not (each.is_floating_point() and each.frac().any()) for each in others)
 
 
 def reading_of(outputs: Any, batch: Any, call: Any) -> Reading | None:
