@@ -6,11 +6,13 @@
 
 **Causes.** Only a climb that mirrored the last drop counted as a turn, and these stairs are not symmetric. Beyond 262,144 steps a function is sampled in strides. Once a stride is an epoch long, a cycle's stairs look like one gradual fall.
 
-**Fix.** A first climb also ends a schedule if it never stops: the function rises at each doubling of the step, and still by a fifth at the last, near 2³⁰. No loop means that.
-An end that only the strides find is dropped if the function has already started again twice, and rises after that end too.
+**Fix.** A first climb also ends a schedule if it never stops: the function never falls again, and still rises by a fifth in its last doubling before step 2³⁰. No loop means that.
+An end that only the strides find is dropped if the function has already started again twice, is no lower there than at its first floor, and rises afterwards.
+
+**A first try** (75db14e0) looked only at doublings of the step, which all fall just before the ends of long cycles. It also dropped the true end of restarts under one long cosine. An independent test found both.
 
 **Tests.** `test_a_decay_that_turns_between_two_epochs_ends_at_its_floor` and `test_endless_restarts_by_epochs_have_no_end`. Fifteen of their 17 cases fail without the fix.
 
 **Cost.** A schedule without an end is tried at up to 262,144 more steps, once.
 
-**Left.** A cosine that turns between two epochs stays below its peak, and still gets no end. Taking any small first climb for a turn would end restarts with a warm-up, as c6507665 did.
+**Left.** A cosine that turns between two epochs stays below its peak, and still gets no end. Taking any small first climb for a turn would end restarts with a warm-up, as c6507665 did. Endless restarts whose cycle is longer than 131,072 steps can still get a false end.
