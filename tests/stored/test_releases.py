@@ -28,8 +28,14 @@ from tests.ops.projects import skerry, skerry_json
 from tests.stored.make import SITES, SITES_OF_TWO_CELLS
 from tests.trainer.sites import FORKS, RealSite, free_ports
 
+RELEASES = ["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0"]
 
-@pytest.fixture(params=["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0"])
+
+def since(release):
+    return RELEASES[RELEASES.index(release) :]
+
+
+@pytest.fixture(params=RELEASES)
 def stored(request, tmp_path):
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # Python 3.11.2 has no filters
@@ -140,9 +146,7 @@ def test_a_run_stopped_in_aligning_averages_its_own_models_and_aligns_again(stor
     assert not final.cut_short and all(site.status.site.align.passes for site in sites)
 
 
-@pytest.mark.parametrize(
-    "stored", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0"], indirect=True
-)
+@pytest.mark.parametrize("stored", since("0.4.0"), indirect=True)
 def test_a_run_stopped_in_the_turns_keeps_its_average_and_seals(stored, resume):
     project = stored / "aligning"
     before = (project / "bundles/sites/north/average.safetensors").read_bytes()
@@ -153,7 +157,7 @@ def test_a_run_stopped_in_the_turns_keeps_its_average_and_seals(stored, resume):
     assert not final.cut_short and final.withheld.final > 85
 
 
-@pytest.mark.parametrize("stored", ["0.8.0-whole", "0.9.0-whole", "0.10.0-whole", "0.11.0-whole"], indirect=True)
+@pytest.mark.parametrize("stored", [f"{release}-whole" for release in since("0.8.0")], indirect=True)
 def test_a_run_stopped_in_whole_passes_goes_on_from_them_and_seals(stored, resume):
     project = stored / "aligning"
     before = (project / "bundles/sites/north/average.safetensors").read_bytes()
