@@ -40,8 +40,9 @@ _VERDICTS, _VERDICTS_ON_BAD_DISK, _PAUSE_S = 5, 20, 0.02
 _SUFFIXES = "-wal", "-shm", ""  # a log leaves before its file and arrives after it, so it never lies beside another
 # Our statements never change, so a plain error such as "no such column" means that the schema is damaged.
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_IOERR_CORRUPTFS = 8458  # Python names it only if it was built with SQLite 3.34 or later
 # Newer versions read large values past their cache, and then report a short file as a failed read.
-_UNREADABLE = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
+_UNREADABLE = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, _IOERR_CORRUPTFS)
 _INSERT = "INSERT OR REPLACE INTO entries (key, checksum, value) VALUES (?, ?, ?)"
 
 T = TypeVar("T")
@@ -218,7 +219,7 @@ def _mark(stamp: str) -> str:
 
 def _is_ours(stamp: str) -> str:
     """A condition on an entry."""
-    return f"owner = {_mark(stamp)}" if stamp else "TRUE"
+    return f"owner = {_mark(stamp)}" if stamp else "1"
 
 
 def _open(path: Path, stamp: str) -> sqlite3.Connection:
@@ -261,7 +262,7 @@ def _is_intact(connection: sqlite3.Connection, version: int, stamp: str) -> bool
 def _refuses_writes(connection: sqlite3.Connection, path: Path) -> bool:
     """One bit of the header marks a file as read-only, and no check of SQLite's minds that."""
     try:
-        connection.executescript("DELETE FROM entries WHERE FALSE")
+        connection.executescript("DELETE FROM entries WHERE 0")
     except sqlite3.Error as error:
         if _code(error) == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK):
             return True
