@@ -50,7 +50,10 @@ if __name__ == "__main__":
     task_path, rows, bundle = sys.argv[1:]
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
-    exit_status = train(Path(bundle), runpy.run_path(task_path), int(rows))
-    stopped.wait()
-    stop_daemon(Path(bundle))
+    try:
+        exit_status = train(Path(bundle), runpy.run_path(task_path), int(rows))
+        stopped.wait()
+    finally:
+        if stopped.is_set():
+            stop_daemon(Path(bundle))
     sys.exit(exit_status)

@@ -35,6 +35,7 @@ def run(monkeypatch):
 
     run.batches, run.final_model = batches, lambda: setattr(run, "manifest", "sealed")
     monkeypatch.setattr(lightning, "join", join)
+    monkeypatch.setattr(lightning, "opened", lambda _: SimpleNamespace(plan=None))
     return run
 
 

@@ -1,6 +1,7 @@
 """The real trainers at a lone site, whose run is longer or shorter than they were told."""
 
 import math
+import signal
 from itertools import pairwise
 
 import pytest
@@ -39,7 +40,7 @@ def site(tmp_path, monkeypatch, request):
     return site
 
 
-def fit(site, schedule=None, interval="epoch", sampler=None, **options):
+def fit(site, schedule=None, interval="epoch", sampler=None, length=None, **options):
     from lightning import LightningModule, Trainer
 
     class Module(LightningModule):
@@ -62,7 +63,9 @@ def fit(site, schedule=None, interval="epoch", sampler=None, **options):
 
     quiet = dict.fromkeys(["logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary"], False)
     trainer, module, data = Trainer(accelerator="cpu", **quiet, **options), Module(), TensorDataset(*ROWS)
-    lightning.fit(site.bundle, trainer, module, DataLoader(data, 4, sampler=sampler), DataLoader(data, 16))
+    lightning.fit(
+        site.bundle, trainer, module, DataLoader(data, 4, sampler=sampler), DataLoader(data, 16), schedule_length=length
+    )
     assert trainer.max_steps == options.get("max_steps", -1)
     return module
 
@@ -107,6 +110,23 @@ def test_a_cosine_by_epochs_goes_on_after_a_restart_as_if_there_had_been_none(si
     site.stop_at = float("inf")
     rates = fit(site, lambda o, t: lr.CosineAnnealingLR(o, t.max_epochs), max_epochs=5).rates
     assert rates == pytest.approx([(1 + math.cos(math.pi * (step // 8) / 5)) / 2 for step in range(stop_at, STEPS)])
+
+
+@pytest.fixture
+def paced_by_updates(monkeypatch):
+    monkeypatch.setattr(Pace, "progress", lambda _, done, __: done / STEPS)
+    monkeypatch.setattr("skerry.trainer.effort.Effort.ends_update", lambda *_: True)
+
+
+@pytest.mark.usefixtures("paced_by_updates")
+@pytest.mark.parametrize("site", [{"steps": None, "updates": STEPS}], indirect=True)
+def test_a_function_is_refused_if_lightning_has_no_limit_until_its_length_is_stated(site):
+    def schedule(optimizer, _):
+        return lr.LambdaLR(optimizer, lambda at: 1 - at / 400)
+
+    with pytest.raises(BadInput, match=f"Add schedule_length={STEPS} to skerry's fit"):
+        fit(site, schedule, "step")
+    assert fit(site, schedule, "step", length=400).rates == pytest.approx([1 - at / STEPS for at in range(STEPS)])
 
 
 def test_a_callback_finds_the_loaders_sampler_and_rows(site):
@@ -252,6 +272,41 @@ def test_so_they_are_in_a_run_without_steps(site, tmp_path, monkeypatch):
     monkeypatch.setattr("skerry.trainer.effort.Effort.ends_update", lambda *_: True)
     train(site, tmp_path, save_strategy="steps", save_steps=0.25, num_train_epochs=1)
     assert {each.name for each in (tmp_path / "trainer").iterdir()} == {f"checkpoint-{n}0" for n in range(1, 5)}
+
+
+@pytest.mark.usefixtures("paced_by_updates")
+@pytest.mark.parametrize("site", [{"steps": None, "updates": STEPS}], indirect=True)
+@pytest.mark.parametrize(
+    ("schedule", "rate"),
+    [
+        (lambda o: lr.LambdaLR(o, lambda at: 1 - at / 400), lambda at: 1 - at / STEPS),
+        (lambda o: lr.ExponentialLR(o, 0.9), lambda at: 0.9**at),
+    ],
+)
+def test_the_trainers_limit_is_the_length_of_a_schedule_that_may_have_an_end(site, tmp_path, schedule, rate):
+    assert train(site, tmp_path, schedule, max_steps=400)[1] == pytest.approx([*map(rate, range(STEPS))])
+
+
+@pytest.mark.parametrize("by", ["the Trainer", "a callback, in mid-run"])
+def test_sigterm_stops_the_site_whoever_else_handles_it(site, tmp_path, monkeypatch, by):
+    from transformers import TrainerCallback, trainer_jit_checkpoint
+
+    class Signalling(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if state.global_step == 2 and by != "the Trainer":
+                signal.signal(signal.SIGTERM, lambda *_: heard.append(True))
+            if state.global_step == 5:
+                signal.raise_signal(signal.SIGTERM)
+
+    heard, before = [], signal.getsignal(signal.SIGTERM)
+    monkeypatch.setattr(trainer_jit_checkpoint.CheckpointManager, "_sigterm_handler", lambda *_: heard.append(True))
+    monkeypatch.setattr(site, "interrupt", lambda: setattr(site, "stop_at", 5), raising=False)
+    try:
+        with pytest.raises(SystemExit):
+            train(site, tmp_path, callbacks=[Signalling()], enable_jit_checkpoint=by == "the Trainer")
+    finally:
+        signal.signal(signal.SIGTERM, before)
+    assert site.last().label.steps == 5 and heard == [True]
 
 
 def test_no_callback_ends_the_trainers_run(site, tmp_path):

@@ -12,7 +12,7 @@ from skerry.planning.request import PlanRequest
 from skerry.tasks.model import layout_of
 from skerry.trainer.effort import Effort
 from skerry.trainer.pace import Pace
-from skerry.trainer.schedules import Schedules
+from skerry.trainer.schedules import Schedules, length_of
 
 BATCH = torch.zeros(32, 1), torch.zeros(32)
 
@@ -53,7 +53,7 @@ SCHEDULES = {  # and the rate after 50 of 100 updates
     "cosine": (lambda o: lr.CosineAnnealingLR(o, 2048), 0.5),
     "one cycle": (lambda o: lr.OneCycleLR(o, 1.0, total_steps=20, pct_start=0.55), 1.0),
     "warm-up": (lambda o: lr.SequentialLR(o, [lr.LinearLR(o, 0.1, 1, 20), lr.CosineAnnealingLR(o, 60)], [20]), 0.75),
-    "no length": (lambda o: lr.ExponentialLR(o, 0.99), 0.99**50),
+    "a stated length": (lambda o: lr.ExponentialLR(o, 0.99), 0.99**50),
 }
 
 
@@ -63,13 +63,13 @@ def test_a_loops_schedule_does_not_depend_on_its_machine(kind, batches_an_update
     build, halfway = SCHEDULES[kind]
     optimizer = torch.optim.SGD(nn.Linear(1, 1).parameters(), 1.0)
     scheduler, rates = build(optimizer), []
-    held = Schedules([scheduler])
+    held = Schedules({scheduler: length_of(scheduler) or 100})
     for update in range(1, 101):
-        for batch in range(1, batches_an_update + 1):
-            held.before_batch()
-            optimizer.step()
-            scheduler.step()
-            held.after_batch(batch == batches_an_update, update / 100)
+        with held.held():
+            for _ in range(batches_an_update):
+                optimizer.step()
+                scheduler.step()
+            held.follow(update / 100)
         rates.append(optimizer.param_groups[0]["lr"])
     assert rates[49] == pytest.approx(halfway)
     assert rates[49:] == sorted(rates[49:], reverse=True)

@@ -17,7 +17,6 @@ from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
 from skerry.trainer.aligning.loop_losses import FIRST_COMPARED, LossWatch, StandIn
 from skerry.trainer.optimizers import OptimizerWatch
-from skerry.trainer.schedules import Schedules
 from tests.trainer.loops import (
     Lookahead,
     SharpnessAware,
@@ -79,7 +78,7 @@ def gradients_of(model, watch=None, withheld=(), schedulers=(), errors=None, **l
     on_error = pytest.fail if errors is None else errors.append
     withheld = MagicMock(__iter__=lambda _, batches=withheld: iter(batches), judging=withheld.__iter__)
     shift = MagicMock(trouble=None)
-    return LoopGradients(loop, itertools.cycle(BATCHES), withheld, Schedules(schedulers), shift, on_error), loop
+    return LoopGradients(loop, itertools.cycle(BATCHES), withheld, schedulers, shift, on_error), loop
 
 
 def drive(loop, batches, body, optimizer):

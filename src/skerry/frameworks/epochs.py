@@ -11,6 +11,8 @@ from torch.utils.data import DataLoader, IterableDataset, SubsetRandomSampler, W
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
+from skerry.formats.plan import Plan
+from skerry.planning.compute import FEWEST_UPDATES, rows_an_update, site_updates
 from skerry.trainer.run import Run
 
 ENDLESS = 2**31 - 1  # steps or epochs
@@ -26,6 +28,12 @@ def rows_of(loader: Any) -> int:
         case WeightedRandomSampler(weights=weights):
             return int(weights.count_nonzero())
     return len(loader.dataset)  # type: ignore[arg-type]
+
+
+def run_length(plan: Plan, loader: DataLoader[Any], rows: int) -> tuple[int, float]:
+    """The updates that the plan gives the site, and the passes over its loader in which it wants to make them."""
+    updates = site_updates(plan, rows) or FEWEST_UPDATES
+    return updates, max(updates / len(loader), updates * rows_an_update(plan, rows) / rows)
 
 
 class Epochs(ExitStack):

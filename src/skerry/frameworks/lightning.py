@@ -1,12 +1,11 @@
 """Lightning's `Trainer.fit`, as one site of a fleet."""
 
 import math
-import signal
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
@@ -14,10 +13,12 @@ from torch.utils.data import DataLoader
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
-from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of
-from skerry.trainer.joining import join
+from skerry.formats.plan import Plan
+from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of, run_length
+from skerry.trainer.joining import join, opened
 from skerry.trainer.run import Run
-from skerry.trainer.schedules import children, length_of
+from skerry.trainer.schedules import follows_a_metric, is_torchs_formula, length_of, with_parts
+from skerry.trainer.signals import drop_programs_handler, on_sigterm
 
 MOST_MANUAL_STEPS = 64  # of optimizers, in one batch
 _REFUSED_CALLBACKS = {
@@ -37,12 +38,14 @@ def fit(
     validation: Any = None,
     *,
     model: nn.Module | None = None,
+    schedule_length: int | None = None,
     **options: Any,
 ) -> Manifest:
     """In place of `trainer.fit(module, loader, validation)`. Afterwards the module holds the final model.
 
     `model` is the part of the module that the task builds, if that is not all of it. `options` go to `skerry.join`.
     The fleet says how long to train, so `max_epochs` and `max_steps` only give schedules their length.
+    `schedule_length` is that length where they do not: how often a scheduler is to be stepped in the whole run.
     """
     options, limits = {"rows": rows_of(loader)} | options, _Limits(trainer)
     _check_callbacks(trainer)
@@ -52,18 +55,17 @@ def fit(
         _check_callbacks(trainer)  # the module has added its own by now
         if not trainer.optimizers:
             raise BadInput("configure_optimizers() returned no optimizer, so this site has nothing to train with.")
-        lengths = limits.fix_schedules()
-        if threading.current_thread() is threading.main_thread():
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)  # Lightning's handler would leave without a checkpoint
+        schedule = limits.fix_schedules(opened(bundle).plan, loader, options["rows"], schedule_length)
+        drop_programs_handler()
         first, *others = trainer.optimizers
         extra = {f"optimizer {number}": each for number, each in enumerate(others, 2)}
         extra |= {"scaler": scaler} if (scaler := getattr(trainer.precision_plugin, "scaler", None)) else {}
         extra |= options.pop("extra", None) or {}
-        with join(bundle, module if model is None else model, first, extra=extra, **options) as run:
-            run.driven_schedules, run.on_epoch = lengths, epochs.tell_samplers
+        with join(bundle, module if model is None else model, first, schedule=schedule, extra=extra, **options) as run:
+            run.on_epoch = epochs.tell_samplers
             yield run
 
-    with closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
+    with on_sigterm(), closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
         trainer.fit(module, epochs, validation)
         return epochs.finish()
 
@@ -74,25 +76,55 @@ class _Limits:
     def __init__(self, trainer: Any) -> None:
         self._trainer, self._loop = trainer, trainer.fit_loop
         self._most = trainer.max_epochs, trainer.max_steps
+        self._has_limit = trainer.max_epochs not in (None, -1) or trainer.max_steps != -1
         self._least = trainer.min_epochs, trainer.min_steps
         self._accumulated = trainer.accumulate_grad_batches
 
-    def fix_schedules(self) -> dict[LRScheduler, int]:
-        """Binds the schedulers that have an end to the limits that they were built for. Returns their lengths."""
-        trainer, lengths = self._trainer, {}
+    def fix_schedules(
+        self, plan: Plan, loader: DataLoader[Any], rows: int, stated: int | None
+    ) -> list[tuple[LRScheduler, int]]:
+        """Binds the schedulers to the limits that they were built for, and returns each with its length."""
+        trainer, schedule = self._trainer, []
         self._most = trainer.max_epochs, trainer.max_steps  # `fit` has filled in its default
         for config in trainer.lr_scheduler_configs:
-            if isinstance(scheduler := config.scheduler, LRScheduler) and (length := length_of(scheduler)):
-                lengths[scheduler] = length
-                for each in scheduler, *children(scheduler):
-                    if functions := getattr(each, "lr_lambdas", None):
-                        functions[:] = map(self._under_own_limits, functions)
-        return lengths
+            if not isinstance(scheduler := config.scheduler, LRScheduler) or follows_a_metric(scheduler):
+                continue
+            updates, epochs = run_length(plan, loader, rows)
+            if length := stated or length_of(scheduler) or self._length(config, updates // self._accumulated, epochs):
+                schedule.append((scheduler, length))
+                for functions in (getattr(each, "lr_lambdas", []) for each in with_parts([scheduler])):
+                    functions[:] = (self._as_planned(each, config) for each in functions)
+            elif not plan.training.steps:
+                wanted = math.ceil(epochs) if config.interval == "epoch" and self._is_automatic else updates
+                raise BadInput(
+                    f"skerry spreads a schedule over the run, and the Trainer does not say how many steps your "
+                    f"{type(scheduler).__name__} has. Add schedule_length={wanted} to skerry's fit, or in place of "
+                    f"{wanted} the number of steps that the scheduler is written for."
+                )
+        return schedule
+
+    @property
+    def _is_automatic(self) -> bool:
+        return bool(self._trainer.lightning_module.automatic_optimization)
+
+    @property
+    def _steps_an_epoch(self) -> int:
+        return int(math.ceil(self._trainer.num_training_batches / self._accumulated))
+
+    def _length(self, config: Any, steps: float, epochs: float) -> int | None:
+        """How often Lightning would step it within the trainer's limits. One without an end keeps its pace."""
+        trainer, has_end = self._trainer, not is_torchs_formula(config.scheduler)
+        if not self._is_automatic or (has_end and not self._has_limit):
+            return None
+        if has_end:
+            steps = trainer.estimated_stepping_batches
+            epochs = steps / self._steps_an_epoch
+        return max(1, math.ceil((epochs if config.interval == "epoch" else steps) / config.frequency))
 
     def go_on(self, batches: int, is_over: bool) -> None:
         """The limits become the run's length, for a module that divides by them, but always stay out of reach."""
         trainer, (epochs, steps) = self._trainer, self._most
-        ahead = 2 if trainer.lightning_module.automatic_optimization else MOST_MANUAL_STEPS
+        ahead = 2 if self._is_automatic else MOST_MANUAL_STEPS
         self._set_most(
             -1 if epochs == -1 else max(trainer.current_epoch + 2, math.ceil(batches / trainer.num_training_batches)),
             -1 if steps == -1 else max(trainer.global_step + ahead, batches // self._accumulated),
@@ -113,12 +145,18 @@ class _Limits:
         self._loop.min_epochs, self._loop.epoch_loop.min_steps = self._least
         self._trainer.accumulate_grad_batches = self._accumulated
 
-    def _under_own_limits(self, function: Callable[[int], float]) -> Callable[[int], float]:
+    def _as_planned(self, function: Callable[[int], float], config: Any) -> Callable[[int], float]:
+        """A function that reads the trainer finds its own limits, and the counts that it would have at that step."""
+
         def factor(step: int) -> float:
+            steps = step * config.frequency * (self._steps_an_epoch if config.interval == "epoch" else 1)
             now = self._loop.max_epochs, self._loop.max_steps
             self._set_most(*self._most)
             try:
-                return function(step)
+                with patch.multiple(
+                    type(self._trainer), global_step=steps, current_epoch=steps // self._steps_an_epoch
+                ):
+                    return function(step)
             finally:
                 self._set_most(*now)
 

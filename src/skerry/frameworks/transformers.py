@@ -12,10 +12,11 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
-from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of
+from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of, run_length
 from skerry.trainer.joining import join, opened
 from skerry.trainer.run import Run
-from skerry.trainer.schedules import length_of
+from skerry.trainer.schedules import follows_a_metric, is_torchs_formula, length_of
+from skerry.trainer.signals import on_sigterm
 
 _NEEDED = {
     "gradient_accumulation_steps": (1, "The Trainer would read batches ahead, and skerry adds up batches itself"),
@@ -35,9 +36,10 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
             raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
     loader, initial_values = trainer.get_train_dataloader(), trainer.set_initial_training_values
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
-    own_steps, planned_steps = _lengths(arguments, own_steps, opened(bundle).plan.training.steps)
+    plan, limit = opened(bundle).plan, own_steps
+    own_steps, planned_steps = _lengths(arguments, own_steps, plan.training.steps)
     ignores_length = arguments.lr_scheduler_type == "inverse_sqrt" and not 0 < arguments.warmup_steps < 1
-    has_own_scheduler = trainer.lr_scheduler or not trainer.create_scheduler.__module__.startswith("transformers.")
+    is_given, is_trainers = bool(trainer.lr_scheduler), trainer.create_scheduler.__module__.startswith("transformers.")
 
     def loss(model: nn.Module, batch: Any) -> Any:
         _, count = trainer.get_batch_samples(iter([batch]), 1, arguments.device)
@@ -45,17 +47,21 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
         with trainer.compute_loss_context_manager():
             return trainer.compute_loss(model, inputs, num_items_in_batch=count)
 
+    def schedule() -> list[tuple[LRScheduler, int]]:
+        """One without an end is stepped once for each update."""
+        if not isinstance(scheduler := trainer.lr_scheduler, LRScheduler) or follows_a_metric(scheduler):
+            return []
+        is_endless = is_torchs_formula(scheduler) or (ignores_length and is_trainers and not is_given)
+        length = run_length(plan, loader, options["rows"])[0] if is_endless else limit if is_given else steps
+        return [(scheduler, length_of(scheduler) or length)]
+
     @contextmanager
     def joined() -> Iterator[Run]:
         extra = {"scaler": scaler} if (scaler := trainer.accelerator.scaler) else {}
         extra |= options.pop("extra", None) or {}
+        options.setdefault("schedule", schedule())
         with join(bundle, trainer.model, trainer.optimizer, extra=extra, **options) as run:
             course.follow(run, has_steps=bool(planned_steps))
-            if isinstance(scheduler := trainer.lr_scheduler, LRScheduler):
-                if has_own_scheduler:
-                    run.driven_schedules = {scheduler: length} if (length := length_of(scheduler)) else {}
-                elif not (planned_steps or ignores_length):
-                    run.driven_schedules = {scheduler: steps}
             yield run
 
     def with_endless_epochs(*given: Any, **named: Any) -> tuple[Any, ...]:
@@ -64,6 +70,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
     options = {"rows": rows_of(loader), "loss": loss} | options
     steps, course = planned_steps or own_steps, _Course(trainer)
     with (
+        on_sigterm(),
         Epochs(loader, joined, course.go_on, course.stop) as epochs,
         patch.object(trainer.callback_handler, "call_event", course.call_event),
         patch.object(arguments, "max_steps", steps),

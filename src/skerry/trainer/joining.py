@@ -35,6 +35,7 @@ from skerry.trainer.optimizers import parameters_of
 from skerry.trainer.outsiders import Outsiders
 from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
+from skerry.trainer.schedules import Schedule, stated_lengths
 from skerry.trainer.signals import on_sigterm
 from skerry.trainer.trainee import Stateful, Trainee
 from skerry.trainer.tree import unflatten
@@ -55,6 +56,7 @@ def join(
     optimizer: Optimizer,
     *,
     rows: int,
+    schedule: Schedule | None = None,
     extra: Mapping[str, Stateful] | None = None,
     loss: Loss | None = None,
     project: Callable[[nn.Module], object] | None = None,
@@ -65,16 +67,18 @@ def join(
     and whatever else with a `state_dict` is named in `extra`. The site's daemon is started if need be, and outlives
     this program. SIGTERM writes a checkpoint and exits with status 0, or raises `RunFailed` if it cannot.
 
+    `schedule=(scheduler, length)` spreads that many steps of a scheduler over the run. skerry then steps it itself.
     With `loss(model, batch)`, the run aligns the model by itself. Without it, the loop gets more batches for that.
     `project(model)` puts the weights, in raw units, back within their constraints. The default is the task's, if any.
     """
     is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
     bundle = opened(bundle)
-    with ExitStack() as held:
+    with on_sigterm(), ExitStack() as held:
         with _failure_reported(bundle, held), ExitStack() as planned:
             _check_one_process(model)
             model = _named_as_planned(model, bundle.plan.layout)
             _check_arguments(model, optimizer, rows, loss)
+            lengths = stated_lengths(schedule)
             agreement.check_reads(bundle.name, bundle.settings.columns)
             while lacks_parent(bundle):  # the daemon gets it from its neighbours, and says in its status if it cannot
                 DaemonLink(bundle, starts=not is_supervised).close()
@@ -102,7 +106,7 @@ def join(
                     trainee.recall_readings(rest := unflatten(whole.rest))
                     for name in kept.keys() & rest["loop"]["extra"].keys():
                         kept[name].load_state_dict(rest["loop"]["extra"][name])
-            run = Run(bundle, trainee, link, loss)
+            run = Run(bundle, trainee, link, loss, lengths)
             StateFolder(bundle.state_dir).joined.touch()
         try:
             with run.watching(), outsiders.watching(trainee, run.record_problem):

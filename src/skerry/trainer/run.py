@@ -12,8 +12,8 @@ import os
 import time
 import warnings
 from collections import deque
-from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Generator, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -52,8 +52,9 @@ from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import Schedules, length_of, step_at
+from skerry.trainer.schedules import Schedules, all_lengths
 from skerry.trainer.scoring import score_final_model
+from skerry.trainer.signals import keep_sigterm
 from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import thawed
 
@@ -66,11 +67,18 @@ CHECK_SHARE = 0.005  # the most of the training time that routine checks of the 
 class Run(Recording):
     """Made by `skerry.join`. `manifest` is set by `final_model`."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink, loss: Loss | None = None) -> None:
+    def __init__(
+        self,
+        bundle: Bundle,
+        trainee: Trainee,
+        link: DaemonLink,
+        loss: Loss | None = None,
+        lengths: Mapping[LRScheduler, int] | None = None,
+    ) -> None:
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self.least_steps = site_updates(bundle.plan, trainee.rows) or 0  # if the site is up throughout
-        self.driven_schedules: dict[LRScheduler, int] = {}  # an adapter knows their lengths
+        self._stated_lengths, self._schedules, self._holding = lengths or {}, Schedules({}), ExitStack()
         self.on_epoch: Callable[[int], None] = lambda _: None  # an adapter tells the samplers its number
         trainee.feed.on_epoch = lambda number: self.on_epoch(number)
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
@@ -132,9 +140,6 @@ class Run(Recording):
         """
         self._begin()
         batches = self._source.batches(loader)
-        schedules = Schedules(
-            self._trainee.schedulers(()) if self._plan.training.updates else (), self.driven_schedules
-        )
         while self._await_batch():
             began_s = time.monotonic()
             self._trainee.begin_batch()
@@ -146,7 +151,7 @@ class Run(Recording):
             updates, last_s = self._trainee.feed.updates, self._reporter.step_s
             self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
             self._optimizers.begin_batch(updates, self.ends_update)
-            schedules.before_batch()
+            self._schedules.follow(self.progress)
             if self._source.loop:  # a task's stepper does this itself
                 self._buffers.remember()
             if isinstance(batch, Exception):
@@ -155,7 +160,6 @@ class Run(Recording):
                 with self._source.watching(batch):
                     yield batch
             self._end_step()
-            schedules.after_batch(self.ends_update, self.progress)
         self._freeze()
         self._passes = self._align(loop_is_running=True)
         try:
@@ -185,7 +189,7 @@ class Run(Recording):
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Entered by `join`."""
-        with self._optimizers.watching():
+        with self._optimizers.watching(), self._holding:
             try:
                 yield
             finally:
@@ -198,6 +202,7 @@ class Run(Recording):
         deque(self._align(loop_is_running=False), maxlen=0)  # a loop that was left early still gets the correction
         while not self._inbox.finished:
             self._inbox.listen(math.inf)
+        self._holding.close()
         release(self._trainee.model)
         load_state(self._trainee.model, read_state(self._bundle.final_path))
         self.manifest = read_manifest(self._bundle.final_path)
@@ -232,12 +237,13 @@ class Run(Recording):
             raise RunFailed(f"The steps after step {self._checkpointer.durable_steps:,} are lost, because {problem}.")
 
     def _begin(self) -> None:
+        keep_sigterm()
         self._end_step()  # of a loop that was left with `break`
         self._leave_passes()
         if self._has_begun:
             return
         self._has_begun = True
-        self._trainee.enter_loop(self._position_of)
+        self._enter_loop()
         if self._lacks_rows:
             self._give_up_on_rows()
         elif not self._frozen:
@@ -248,9 +254,14 @@ class Run(Recording):
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
 
-    def _position_of(self, scheduler: LRScheduler) -> int | None:
-        length = self.driven_schedules.get(scheduler) or (self._plan.training.updates and length_of(scheduler))
-        return step_at(scheduler, length, self.progress) if length else None
+    def _enter_loop(self) -> None:
+        """With `steps`, each batch is an update, so a scheduler without a stated length keeps the loop's pace."""
+        found = self._trainee.schedulers(()) if self._plan.training.updates and not self._frozen else []
+        schedules = Schedules(all_lengths(found, self._stated_lengths, self.least_steps), self.record_problem)
+        self._trainee.enter_loop(lambda scheduler: schedules.step_at(scheduler, self.progress), schedules.replayed)
+        self._schedules = schedules
+        self._holding.enter_context(schedules.held())
+        schedules.begin()
 
     def _check_constraints(self) -> None:
         constraints = self._optimizers.constraints
@@ -283,6 +294,7 @@ class Run(Recording):
 
     def _await_batch(self) -> bool:
         """False once there are no more steps to take."""
+        keep_sigterm()
         if self._frozen or not self._is_mid_step:
             return self._await_step()
         self._inbox.listen(0, hold_turns=True)

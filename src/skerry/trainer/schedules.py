@@ -1,168 +1,238 @@
-"""Keeps a loop's rate schedulers in step with the run, where the number of batches depends on the site and its machine.
+"""Steps a loop's rate schedulers, so that each goes through its stated length once over the run.
 
-Left alone, a schedule that is stepped with each batch would end sooner on a faster machine. So the steps that the loop
-takes are undone, those of all its schedulers together. After each update, a schedule that has an end is moved to the
-run's progress, and any other is stepped once if the loop stepped it at all.
+The number of batches depends on the site and its machine, so a schedule that the loop stepped would end sooner on a
+faster one. skerry therefore ignores the loop's calls of `step`, and moves each scheduler to `run.progress` times its
+length. That length is stated, either to `skerry.join` or in the arguments of one of torch's schedulers.
+See journal/stated-schedules.md.
 """
 
 import copy
-from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
-from functools import lru_cache
+import warnings
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from functools import wraps
+from numbers import Integral
 from typing import Any
+from unittest.mock import patch
 
 from torch.optim import lr_scheduler
 from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.data.nested import leaves
-from skerry.trainer.factors import Span, span_of
-from skerry.trainer.own_schedulers import only_rises, own_end
+from skerry.errors import BadInput
+from skerry.tasks.failures import UnfitTraining
 
-LENGTHS = "total_steps", "T_max", "total_iters"
+Schedule = tuple[LRScheduler, int] | Sequence[tuple[LRScheduler, int]]
 
-Group = dict[str, Any]
+AHEAD_SHARE = 1 / 16  # of its length. A scheduler that is further ahead of the run was stepped by another length
+SPENT = 1e-3  # of the highest rate so far
+_FORM = (
+    "Write schedule=(scheduler, length), with one of torch's LRScheduler and its number of steps, or a list of those."
+)
 
 
 class Schedules:
-    def __init__(self, schedulers: Iterable[LRScheduler], driven: Mapping[LRScheduler, int] | None = None) -> None:
-        """One that follows a metric has no pace to keep.
+    """Build it before the schedulers are restored from a checkpoint, since it notes how they start."""
 
-        Those that are `driven` have the given lengths, and follow the run's progress however seldom they are stepped.
-        """
-        self._driven = dict(driven or {})
-        found = dict.fromkeys(each for outer in (*schedulers, *self._driven) for each in (outer, *children(outer)))
-        self._all = [each for each in found if not isinstance(each, lr_scheduler.ReduceLROnPlateau)]
-        nested = {child for each in self._all for child in children(each)}
-        self._lengths = {each: self._driven.get(each) or length_of(each) for each in self._all if each not in nested}
-        self._optimizers = dict.fromkeys(each.optimizer for each in self._all)
-        self._added: list[Group] = []  # in this update. The loop has left them as they are to be after it
-        self._owed: set[LRScheduler] = set()
-        self.before_batch()
+    def __init__(self, lengths: Mapping[LRScheduler, int], on_problem: Callable[[str], None] = lambda _: None) -> None:
+        self.lengths, self._on_problem = dict(lengths), on_problem
+        self._first_states = [(each, _state_of(each)) for each in with_parts(lengths)]
+        self._optimizers = list({each.optimizer: None for each in lengths})
+        self._first_rates = [(group, copy.deepcopy(group["lr"])) for group in self._groups()]
+        self._counts: dict[LRScheduler, int] = {}  # of the steps of those in `replayed`, since this program started
+        self._is_stepping, self._peak = False, 0.0
 
-    def before_batch(self) -> None:
-        self._positions = {each: _position(each) for each in self._lengths}
-        self._states = [dict(vars(each)) for each in self._all]
-        self._groups, self._settings = list[Group](), list[Group]()
-        self._note_new_groups()
+    @property
+    def replayed(self) -> list[LRScheduler]:
+        """Those with a `step` of their own, whose place nobody else can read. A restart takes their steps again."""
+        return [each for each in self.lengths if not all(map(_has_torchs_step, with_parts([each])))]
 
-    def after_batch(self, ends_update: bool, progress: float) -> None:
-        """A loop that says where a scheduler is to be, or steps it several times a batch, has its way."""
-        steps = {each: step for each, before in self._positions.items() if (step := _position(each) - before)}
-        self._added += (new := self._note_new_groups())
-        if set(steps.values()) == {1}:
-            self._owed.update(steps)
-            with _kept(new):
-                self._undo_only(steps)
-        if ends_update:
-            with _kept(self._added):
-                self._move_to(progress)
-            self._added = []
-
-    def _move_to(self, progress: float) -> None:
-        for scheduler, length in self._lengths.items():
-            if scheduler in self._owed or scheduler in self._driven:
-                self._owed.discard(scheduler)
-                due = 1 if length is None else step_at(scheduler, length, progress) - _position(scheduler)
-                _advance(scheduler, int(due))
+    def step_at(self, scheduler: LRScheduler, progress: float) -> int | None:
+        length = self.lengths.get(scheduler)
+        return length and min(length - 1, int(progress * length + 1e-6))
 
     @contextmanager
-    def still(self) -> Iterator[None]:
-        """Whatever the loop does to its rates meanwhile is undone."""
-        self.before_batch()
-        for scheduler in self._all:
-            if isinstance(scheduler, lr_scheduler.OneCycleLR):
-                scheduler.last_epoch = 0  # it raises past its end
-        try:
+    def held(self, others: Iterable[LRScheduler] = ()) -> Iterator[None]:
+        """Meanwhile `step` does nothing. Their classes are changed, since an attribute would enter their state."""
+        held = with_parts([*self.lengths, *others])
+
+        def unless_held(step: Callable[..., None]) -> Callable[..., None]:
+            @wraps(step)
+            def guarded(scheduler: LRScheduler, *given: Any, **named: Any) -> None:
+                if self._is_stepping or scheduler not in held:
+                    step(scheduler, *given, **named)
+
+            return guarded
+
+        with ExitStack() as undo:
+            for kind in {type(each) for each in held}:
+                undo.enter_context(patch.object(kind, "step", unless_held(kind.step)))
             yield
+
+    def begin(self) -> None:
+        """Once the checkpoint has been restored."""
+        if self.replayed:
+            self._rewind()
+
+    def follow(self, progress: float) -> None:
+        """Before each batch."""
+        due = self._due(progress)
+        if any(-steps > 1 + AHEAD_SHARE * self.lengths[each] for each, steps in due.items()):
+            self._rewind()
+            due = self._due(progress)
+        if any(steps > 0 for steps in due.values()):
+            self._advance(due)
+            self._check_rates(progress)
+
+    def _due(self, progress: float) -> dict[LRScheduler, int]:
+        places = {each: self._counts[each] if each in self._counts else _place(each) for each in self.lengths}
+        return {each: (self.step_at(each, progress) or 0) - place for each, place in places.items()}
+
+    def _advance(self, due: Mapping[LRScheduler, int]) -> None:
+        self._is_stepping = True
+        try:
+            with warnings.catch_warnings(action="ignore"):  # that the optimizer has not stepped since
+                for scheduler, steps in due.items():
+                    if steps > 1 and type(scheduler) is lr_scheduler.LambdaLR:  # its place alone gives its rate
+                        scheduler._step_count += steps - 1
+                        scheduler.last_epoch, steps = scheduler.last_epoch + steps - 1, 1
+                    for _ in range(steps):
+                        scheduler.step()
+                    if scheduler in self._counts:
+                        self._counts[scheduler] += max(0, steps)
         finally:
-            self._undo()
+            self._is_stepping = False
 
-    def _note_new_groups(self) -> list[Group]:
-        known = set(map(id, self._groups))
-        groups = [group for each in self._optimizers for group in each.param_groups if id(group) not in known]
-        self._groups += groups
-        self._settings += map(_settings, groups)
-        return groups
+    def _rewind(self) -> None:
+        for scheduler, state in self._first_states:
+            vars(scheduler).update({name: _copied(value) for name, value in state.items()})
+        for group, rate in self._first_rates:
+            group["lr"] = copy.deepcopy(rate)
+        self._counts = dict.fromkeys(self.replayed, 0)
 
-    def _undo_only(self, stepped: Collection[LRScheduler]) -> None:
-        """Keeps what else has changed the rates, which shows when the same steps are taken again."""
-        rates = [float(group["lr"]) for group in self._groups]
-        for at, (rate, plain) in enumerate(zip(rates, self._retaken(stepped), strict=True)):
-            settings = self._settings[at]
-            if not settings["lr"] and rate > plain:  # no factor leads from 0, so see what the steps make of a rate
-                settings["lr"] = settings["lr"] + rate
-                gain = self._retaken(stepped)[at] - plain
-                settings["lr"] = settings["lr"] * ((rate - plain) / gain if gain > 0 else 0)
-            elif plain and abs(rate / plain - 1) > 1e-9:
-                settings["lr"] = settings["lr"] * (rate / plain)
-        self._undo()
+    def _check_rates(self, progress: float) -> None:
+        rates = [float(group["lr"]) for group in self._groups()]
+        self._peak = max(self._peak, *rates)
+        if min(rates) < -SPENT * self._peak:
+            raise UnfitTraining(
+                f"The schedule gives a negative rate at {progress:.0%} of the run, so its length is shorter than the "
+                "one that was stated. Mend that length, and start again."
+            )
+        if progress < 0.5 and max(rates) < SPENT * self._peak:
+            self._on_problem(
+                "its rate fell to a thousandth of its peak in the run's first half. Check its schedule's length"
+            )
 
-    def _retaken(self, stepped: Iterable[LRScheduler]) -> list[float]:
-        self._undo()
-        for scheduler in stepped:
-            scheduler.step()
-        return [float(group["lr"]) for group in self._groups]
-
-    def _undo(self) -> None:
-        for scheduler, state in zip(self._all, self._states, strict=True):
-            vars(scheduler).update(state)
-        for group, settings in zip(self._groups, self._settings, strict=True):
-            group.update(copy.deepcopy(settings))
+    def _groups(self) -> list[dict[str, Any]]:
+        return [group for optimizer in self._optimizers for group in optimizer.param_groups]
 
 
-def _settings(group: Group) -> Group:
-    return {key: copy.deepcopy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
+def stated_lengths(schedule: Schedule | None) -> dict[LRScheduler, int]:
+    """What `skerry.join` was given. Accelerate wraps a scheduler in an object of its own."""
+    if not isinstance(given := [] if schedule is None else schedule, tuple | list):
+        raise BadInput(f"skerry.join's schedule has no length. {_FORM}")
+    lengths = {}
+    for pair in [given] if given and not isinstance(given[0], tuple | list) else given:
+        wrapped, length = pair if isinstance(pair, tuple | list) and len(pair) == 2 else (None, None)
+        scheduler = wrapped if isinstance(wrapped, LRScheduler) else getattr(wrapped, "scheduler", None)
+        if not (isinstance(scheduler, LRScheduler) and isinstance(length, Integral) and int(length) > 0):
+            raise BadInput(f"skerry.join cannot follow its schedule. {_FORM}")
+        if follows_a_metric(scheduler):
+            raise BadInput("A ReduceLROnPlateau has no length. Leave it out of `schedule`, and step it yourself.")
+        lengths[scheduler] = int(length)
+    return lengths
 
 
-@contextmanager
-def _kept(groups: list[Group]) -> Iterator[None]:
-    before = list(map(_settings, groups))
-    yield
-    for group, settings in zip(groups, before, strict=True):
-        group.update(settings)
+def all_lengths(
+    found: Iterable[LRScheduler], stated: Mapping[LRScheduler, int], updates: int
+) -> dict[LRScheduler, int]:
+    """Refuses a scheduler among those `found` whose length nobody has stated. The site will make so many `updates`."""
+    parts = with_parts([*found, *stated])
+    nested = {child for each in parts for child in children(each)}
+    unstated = [each for each in parts if not (each in nested or each in stated or follows_a_metric(each))]
+    sharing = Counter(each.optimizer for each in (*unstated, *stated))
+    lengths = dict(stated)
+    for each in unstated:
+        if sharing[each.optimizer] > 1:
+            names = sorted(type(it).__name__ for it in (*unstated, *stated) if it.optimizer is each.optimizer)
+            raise UnfitTraining(
+                f"One optimizer has several schedulers ({', '.join(names)}), and skerry steps schedulers itself. "
+                "Join them in a SequentialLR if they take turns, or in a ChainedScheduler if they act together. "
+                f"Then add schedule=(scheduler, {updates}) to skerry.join, with its number of steps."
+            )
+        if not (length := length_of(each)):
+            raise UnfitTraining(_refusal(each, updates))
+        lengths[each] = length
+    return lengths
+
+
+def _refusal(scheduler: LRScheduler, updates: int) -> str:
+    opening = (
+        f"skerry spreads a schedule over the run, and does not know how many steps your {type(scheduler).__name__} has."
+    )
+    for name in "total_steps", "T_max", "max_steps", "num_training_steps":
+        if isinstance(length := getattr(scheduler, name, None), int):
+            return f"{opening} If its {name} is that number, add schedule=(scheduler, {length}) to skerry.join."
+    return (
+        f"{opening} Add schedule=(scheduler, {updates}) to skerry.join, which steps it once for each of this site's "
+        f"updates. If it is written for another number of steps, or for epochs, put that number in place of {updates}."
+    )
+
+
+def length_of(scheduler: LRScheduler) -> int | None:
+    """The length that one of torch's own schedulers has been given. That of a warm-up is not the schedule's."""
+    kind, state = type(scheduler), vars(scheduler)
+    if kind is lr_scheduler.SequentialLR:
+        last = length_of(children(scheduler)[-1])
+        return last and max(state["_milestones"], default=0) + last
+    if kind is lr_scheduler.ChainedScheduler and all(map(is_torchs_formula, children(scheduler))):
+        return max(filter(None, map(length_of, children(scheduler))), default=None)
+    if kind is lr_scheduler.LinearLR:
+        return int(state["total_iters"]) if state["end_factor"] < state["start_factor"] else None
+    names: dict[type, str] = {
+        lr_scheduler.CosineAnnealingLR: "T_max",
+        lr_scheduler.OneCycleLR: "total_steps",
+        lr_scheduler.PolynomialLR: "total_iters",
+    }
+    return int(state[names[kind]]) if kind in names else None
+
+
+def is_torchs_formula(scheduler: LRScheduler) -> bool:
+    """Whether it calls no code of the user's. It then has no end, unless `length_of` gives one."""
+    return all(
+        type(each).__module__ == lr_scheduler.__name__ and not hasattr(each, "lr_lambdas")
+        for each in with_parts([scheduler])
+    )
+
+
+def follows_a_metric(scheduler: object) -> bool:
+    return isinstance(scheduler, lr_scheduler.ReduceLROnPlateau)
 
 
 def children(scheduler: LRScheduler) -> list[LRScheduler]:
     return [each for each in leaves(vars(scheduler)) if isinstance(each, LRScheduler)]
 
 
-def _position(scheduler: LRScheduler) -> float:
-    return getattr(scheduler, "last_epoch", None) or max(map(_position, children(scheduler)), default=0)
+def with_parts(schedulers: Iterable[LRScheduler]) -> Collection[LRScheduler]:
+    found = list(dict.fromkeys(schedulers))
+    for each in found:
+        found.extend(child for child in children(each) if child not in found)
+    return dict.fromkeys(found)
 
 
-def _advance(scheduler: LRScheduler, steps: int) -> None:
-    if steps > 1 and (type(scheduler) is lr_scheduler.LambdaLR or own_end(scheduler)):  # its position gives its rate
-        scheduler._step_count += steps - 1
-        scheduler.last_epoch, steps = scheduler.last_epoch + steps - 1, 1
-    for _ in range(steps):
-        scheduler.step()
+def _has_torchs_step(scheduler: LRScheduler) -> bool:
+    return type(scheduler).step.__module__ == lr_scheduler.__name__
 
 
-@lru_cache(64)
-def length_of(scheduler: Any) -> int | None:
-    """The step at which it ends, unless that is only the end of a warm-up."""
-    match scheduler:
-        case lr_scheduler.SequentialLR():
-            last = length_of(children(scheduler)[-1])
-            return last and scheduler.state_dict()["_milestones"][-1] + last
-        case lr_scheduler.ChainedScheduler():
-            return max(filter(None, map(length_of, children(scheduler))), default=None)
-        case lr_scheduler.LambdaLR():
-            return span.length if (span := _span_of(scheduler)) else None
-        case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
-            return None
-        case lr_scheduler.ConstantLR():
-            return None
-    named = next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
-    return named if named and not only_rises(scheduler, named) else own_end(scheduler)
+def _place(scheduler: LRScheduler) -> int:
+    return int(getattr(scheduler, "last_epoch", None) or max(map(_place, children(scheduler)), default=0))
 
 
-def step_at(scheduler: LRScheduler, length: int, progress: float) -> int:
-    has_several = isinstance(scheduler, lr_scheduler.LambdaLR) and len(set(map(id, scheduler.lr_lambdas))) > 1
-    span = _span_of(scheduler) if has_several else None
-    return Span(length, span.first_stop if span else None).step_at(progress)
+def _state_of(scheduler: LRScheduler) -> dict[str, Any]:
+    return {name: _copied(value) for name, value in vars(scheduler).items()}
 
 
-@lru_cache(64)
-def _span_of(scheduler: lr_scheduler.LambdaLR) -> Span | None:
-    return span_of(scheduler.lr_lambdas)
+def _copied(value: Any) -> Any:
+    """Only a list or the like is copied. The schedulers and the optimizer in it stay the same objects."""
+    return copy.copy(value) if isinstance(value, list | dict | set) else value

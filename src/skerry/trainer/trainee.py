@@ -209,16 +209,19 @@ class Trainee:
         for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
             each.load_state_dict(state)
 
-    def enter_loop(self, position: Callable[[LRScheduler], int | None] = lambda _: None) -> None:
+    def enter_loop(
+        self, position: Callable[[LRScheduler], int | None] = lambda _: None, unsaved: Collection[LRScheduler] = ()
+    ) -> None:
         """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots.
 
-        `position` says where a schedule is to be, if it follows the run's progress.
+        `position` says where a schedule is to be, if it follows the run. Checkpoints leave out the `unsaved`.
         """
         if self._plan.gossip.rounds and _devices(self.model) != self._devices:
             raise BadInput("The model has moved to another device since skerry.join. Move it before you call join.")
         for name, optimizer in self._named_optimizers().items():
             found = _schedulers_of(optimizer, self._extra.values())
             self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
+        self._extra = {name: each for name, each in self._extra.items() if not any(each is it for it in unsaved)}
         self._first_extra = flatten(self._extra_state())  # also refuses now what a checkpoint could not hold
         self._built.note_schedulers(self._extra)
         self.frozen.enter_loop((self._loop_state or {}).get("frozen"))

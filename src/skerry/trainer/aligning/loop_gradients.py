@@ -69,7 +69,7 @@ class LoopGradients:
         loop: Loop,
         batches: Iterator[Any],
         withheld: WithheldBatches | BatchSample,
-        schedules: Schedules,
+        schedules: Iterable[Any],
         shift: ClassShift,
         on_error: Callable[[Exception | str], None],
     ) -> None:
@@ -265,7 +265,7 @@ class LoopGradients:
 
     @contextmanager
     def _diverted(self) -> Iterator[None]:
-        with self.shift.applied(), in_spreads(self._model), self._schedules.still(), ExitStack() as undo:
+        with self.shift.applied(), in_spreads(self._model), Schedules({}).held(self._schedules), ExitStack() as undo:
             undo.enter_context(modes_kept(self._model))
             for module in self._model.modules():
                 if not module.training:

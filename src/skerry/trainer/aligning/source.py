@@ -22,7 +22,6 @@ from skerry.trainer.initial import site_task
 from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import Schedules
 from skerry.trainer.scoring import site_info, withholding_of
 from skerry.trainer.trainee import Trainee
 from skerry.validation.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample, fewest_rows
@@ -115,7 +114,7 @@ class GradientSource:
         if not (loop_is_running or loop.loss or loop.watch.rivalry):
             loop.loss = self._stand_in.loss(self._batches)
         self._sample_again()
-        schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
+        schedules = trainee.schedulers(loop.watch.optimizers)
         shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
         gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
         gradients.task = partial(site_task, bundle) if self._is_shuffled else None
