@@ -109,7 +109,7 @@ class _Limits:
 
     @property
     def _steps_an_epoch(self) -> int:
-        return int(math.ceil(self._trainer.num_training_batches / self._accumulated))
+        return math.ceil(float(self._trainer.num_training_batches / self._accumulated))
 
     def _length(self, config: Any, steps: float, epochs: float) -> int | None:
         """How often Lightning would step it within the trainer's limits. One without an end keeps its pace."""
