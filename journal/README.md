@@ -46,6 +46,7 @@ Each file records one design decision or one bug: the problem, every option that
 
 | File | Decision | State |
 | --- | --- | --- |
+| [stated-schedules](stated-schedules.md) | A schedule's length is stated, and skerry steps it by the run's progress. SIGTERM always reaches skerry | Current |
 | [reading-files](reading-files.md) | `read_rows` copies rows once into fixed-size records | Current; its inference of turbines and copies is superseded by [ambiguous-files](ambiguous-files.md) |
 | [ambiguous-files](ambiguous-files.md) | A reading's key is its group and time, and files that break that are refused | Current |
 | [raw-units](raw-units.md) | First and last layers train in standardised coordinates, where a trial shows that this suits the model | Current; its plain means and spreads are superseded by [rows-as-they-are](rows-as-they-are.md) |
