@@ -707,3 +707,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [With RMSE as the loss, the gradient shrank in mid-run and Adam stalled](bug-root-of-squares-stalls-adam.md)
 - [Lightning's weight averaging was saved in place of the final model](bug-lightning-average-replaces-the-final-model.md)
 - [If no site had met another, not even a salvage gave a model](bug-sites-that-never-met-cannot-be-salvaged.md)
+
+## Bugs and decisions of 0.13.0
+
+- [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)

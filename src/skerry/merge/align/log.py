@@ -56,6 +56,7 @@ class Position:
     adders: frozenset[int] = frozenset()  # to any slice of the last round
     shapers: frozenset[int] = frozenset()  # to any pass
     lately: tuple[frozenset[int], ...] = ()  # to each of the last passes
+    present: tuple[frozenset[int], ...] = ()  # in those: their adders, and slow sites that gathered for a later one
     is_roll_call: bool = True  # the next round is one
     waits: int = 0  # the roll calls that have just found too few ready
     ready: int = 0  # at the last roll call
@@ -94,9 +95,10 @@ class Position:
 
     @property
     def finishers(self) -> list[int]:
-        """Those that added to half of the last passes. A slow site's few addends hold its gradients of all."""
-        counts = Counter(site for adders in self.lately for site in adders)
-        return [site for site, count in counts.items() if 2 * count >= len(self.lately) or site in self.slow]
+        """Those that took part in half of the last passes. A slow site's few addends hold its gradients of all."""
+        counts = Counter(site for present in self.present for site in present)
+        adders = frozenset[int]().union(*self.lately)
+        return [site for site in adders if 2 * counts[site] >= len(self.lately) or site in self.slow]
 
 
 class Log:
@@ -245,7 +247,9 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
         return end
     shapers = end.shapers if end.adders <= end.shapers else end.shapers | end.adders
     lately = (*end.lately, end.adders)[-LAST_PASSES:]
-    return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately)
+    gathering = (end.slow - end.absent) & end.present[-1] if end.present else frozenset()
+    present = (*end.present, end.adders | gathering if gathering else end.adders)[-LAST_PASSES:]
+    return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately, present=present)
 
 
 def _spared(lit: frozenset[int], saving: Sites, slow_links: frozenset[int]) -> frozenset[int]:
