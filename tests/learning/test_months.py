@@ -79,7 +79,9 @@ def test_a_new_healthy_way_of_running_costs_no_fault_five_points():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal never chooses the parent")
-def test_a_month_with_few_rows_and_nothing_new_does_not_end_below_its_parent(tmp_path):
+@pytest.mark.parametrize("turns", ["sketch", "whole"])
+def test_a_month_with_few_rows_and_nothing_new_does_not_end_below_its_parent(tmp_path, turns):
     save_file((parent := parent_of()).state_dict(), path := tmp_path / "parent.safetensors")
-    found = run(Trial(task=__file__, init_from=str(path), steps=96, sites=4, budget=12))
+    fleet = {"sites": 8, "cell_size": 4, "budget": 20} if turns == "whole" else {"sites": 4, "budget": 12}
+    found = run(Trial(task=__file__, init_from=str(path), steps=96, turns=turns, **fleet))
     assert found["balanced_accuracy"] > recalls(parent).mean() - 0.2

@@ -10,10 +10,12 @@ from concurrent.futures import ProcessPoolExecutor
 import pytest
 
 from skerry.daemon.snapshot import read_snapshot
+from skerry.fleet.bundle import Bundle
 from skerry.rehearsal.namespaces import address
 from tests.fleets import write_fleet
 from tests.ops.nat import SHARED_ADDRESS, Nat, can_run_overlay
 from tests.ops.projects import await_passes, skerry, skerry_json
+from tests.ops.virtual_time import LONGEST_MERGE_S, merge_s
 from tests.trainer.sites import wait_until
 
 pytestmark = pytest.mark.skipif(not can_run_overlay(), reason="needs user namespaces, nftables, tun and Nebula")
@@ -70,6 +72,7 @@ def test_a_fleet_behind_nat_finishes_within_what_the_plan_allows(tmp_path):
     for name, sent_bytes in zip(NAMES, kernel_bytes, strict=True):
         metered_bytes = status["sites"][name]["site"]["bytes_spent"]
         assert 0.95 * metered_bytes < sent_bytes < metered_bytes + allowed_bytes
+    assert merge_s(Bundle.open(tmp_path / "bundles/observer").plan) < LONGEST_MERGE_S
 
 
 def examine_without_overlay(bundle):

@@ -13,6 +13,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.net.tls.identity import Identity
 from skerry.net.tls.signatures import is_genuine, sign_order
 from tests.ops.projects import SITES, Project, await_passes, skerry, skerry_json
+from tests.ops.virtual_time import LONGEST_MERGE_S, merge_s
 from tests.trainer.sites import wait_until
 
 OWN_LOOP = Path(__file__).with_name("own_loop.py")
@@ -69,6 +70,7 @@ def test_a_run_of_an_hour_is_looked_at_and_finished_in_its_first_minute(project)
     project.wait("west")
     skerry("verify", out)
     skerry("report", out)
+    assert merge_s(project.bundle("east").plan) < LONGEST_MERGE_S
 
 
 def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_it(project):

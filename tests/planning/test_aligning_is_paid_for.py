@@ -63,7 +63,8 @@ def test_one_refusal_names_all_that_an_uneven_roster_needs(tmp_path, sites, poor
     layout = layout_of(nn.Sequential(nn.Linear(400, 200), nn.ReLU(), nn.Linear(200, 10)))
 
     def planned(first, second, duration):
-        fleet = load_fleet(write_fleet(tmp_path, sites, duration, run={"budget": "100 MB"}, **sections))
+        usual = "20 MB" if sites < 64 else "100 MB"
+        fleet = load_fleet(write_fleet(tmp_path, sites, duration, run={"budget": usual}, **sections))
         own = [
             replace(site, budget=parse_budget(text))
             for site, text in zip(fleet.sites[:2], (first, second), strict=True)

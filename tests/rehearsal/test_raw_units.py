@@ -113,9 +113,21 @@ def heldout():
 """
 
 
-def test_a_site_with_a_dead_sensor_contributes_its_other_readings(tmp_path):
-    (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
-    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+@pytest.fixture(scope="module")
+def with_a_dead_sensor(tmp_path_factory):
+    (task := tmp_path_factory.mktemp("dead sensor") / "task.py").write_text(TASK + DEAD_SENSOR)
+    return Rehearsal(task.parent, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+
+
+@pytest.mark.xdist_group("dead sensor")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scale suits both the code and the readings")
+def test_the_rows_of_a_dead_sensor_are_learned_well(with_a_dead_sensor):
+    assert with_a_dead_sensor.summary["withheld"]["final"] > 95
+
+
+@pytest.mark.xdist_group("dead sensor")
+def test_a_site_with_a_dead_sensor_contributes_its_other_readings(with_a_dead_sensor):
+    run = with_a_dead_sensor
     assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
     assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 92
     assert run.summary["withheld"]["sites"] == run.summary["sites"]  # so the score shows how its coded rows fare

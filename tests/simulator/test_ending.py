@@ -298,7 +298,7 @@ def test_the_checks_notice_a_wait_without_a_name(monkeypatch, whole, cells):
 
 
 @pytest.mark.parametrize("whole", [True, False])
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_fault_that_heals_costs_no_passes(whole, seed):
     assert not healing.run_seed(seed, whole=whole)[0].broken
 

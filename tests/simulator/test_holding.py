@@ -66,12 +66,13 @@ def test_the_wait_for_a_dead_site_costs_neither_passes_nor_the_deadline(whole, c
 
 
 @KINDS
-def test_an_order_that_is_not_quick_lets_the_passes_go_on(own_classes, whole, cells):
+@pytest.mark.parametrize("held_s", [20, 100])
+def test_an_order_that_is_not_quick_lets_the_passes_go_on(own_classes, whole, cells, held_s):
     with fleet_of(whole, cells) as (fleet, trouble):
         make_passes(fleet, 2)
         trouble.crash(heaviest(fleet), power_loss=True)
         passes = hold(fleet)
-        fleet.run_for(20)
+        fleet.run_for(held_s)
         give_order(fleet, fleet.running()[0].site, fleet.cutoff_s, excused=(heaviest(fleet),))
         fleet.run_for(110)
         assert fleet.annals.most_passes > passes + 2
@@ -243,6 +244,7 @@ def test_a_slow_member_that_sets_the_pace_of_whole_passes_is_named_and_can_be_ex
         began_s, passes = fleet.now_s, fleet.annals.passes_of(site)
         run_to(fleet, "aligned")
         assert fleet.now_s - began_s < 2 * fleet.plan.align.expected_s and fleet.annals.passes_of(site) <= passes + 1
+        assert fleet.annals.passes_of(site) < 5
         heal()
 
 

@@ -57,7 +57,7 @@ def test_a_read_error_ends_a_command_with_a_status_after_which_it_is_started_aga
 def test_nobody_is_told_to_move_a_data_file_away_for_a_read_error(tmp_path, monkeypatch):
     np.save(tmp_path / "rows.npy", np.ones((4, 2)))
     monkeypatch.setattr(np, "load", lambda *_, **__: UNREADABLE.read_bytes())
-    with pytest.raises((OSError, BadInput), match=r"rows\.npy") as caught:
+    with pytest.raises(BadInput, match=r"rows\.npy") as caught:
         read_rows(tmp_path / "rows.npy", cache=tmp_path / "cache")
     assert exit_status(caught.value) == 1 and "move it away" not in str(caught.value)
 

@@ -58,7 +58,7 @@ def test_withheld_rows_that_were_always_harder_bring_no_decay():
 
 @pytest.mark.parametrize("wild", [math.nan, math.inf, 1e30])
 def test_one_sites_absurd_loss_does_not_drown_the_others(wild):
-    assert with_losses(falling, wild=wild)[-1].loss < 1.5 * with_losses(falling)[-1].loss
+    assert with_losses(falling, wild=wild)[-1].loss < 1.5 * with_losses(falling)[-1].loss < 10
 
 
 def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
