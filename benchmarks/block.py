@@ -1,12 +1,13 @@
 """Times a whole pass's own work on one block, beside its floor, and adds that up for a site. No gradient is taken.
 
-    OMP_NUM_THREADS=1 python -m benchmarks.block
+    OMP_NUM_THREADS=1 python -m benchmarks.block [SIDE]
 
 A floor counts products at the speed of a large one, coded bytes and eigenvectors at their libraries' speeds, and one
 copy's time for each matrix that is read or written.
 """
 
 import statistics
+import sys
 import time
 from collections import defaultdict
 
@@ -22,8 +23,8 @@ from skerry.whole.steering import Steering
 from skerry.whole.steps import Pace
 
 WEIGHTS, MEMBERS, PASSES, LINK_BYTES_S = 50e6, 32, 12, 250_000
-SETTINGS = WholeSettings()
-SIDE = SETTINGS.side
+SIDE = int(sys.argv[1]) if len(sys.argv) > 1 else 512
+SETTINGS = WholeSettings(SIDE**2)
 THIN = SETTINGS.coding.up_bits / SETTINGS.coding.factor_bits / 2  # a product with a factor, against a square one
 CUBE, NEWTON_SCHULZ = 1.5, 10  # in square products. A symmetric one counts half
 
@@ -39,7 +40,7 @@ def main():
     def noise():
         return random.standard_normal((SIDE, SIDE), np.float32)
 
-    (part,) = parts_of(cut({"weight": noise() / 30}, SIDE), SETTINGS)
+    (part,) = parts_of(cut({"weight": noise() / 30}, WholeSettings(SIDE**2)), SETTINGS)
     sender, view, state = Sender(part.blocks[0], SETTINGS.coding), PartView(), b""
     steering = Steering(shares=dict.fromkeys(range(MEMBERS), 1 / MEMBERS), pace=Pace(1.0, 0.001))
     coder, even = (

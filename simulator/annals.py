@@ -88,6 +88,6 @@ def part_sizes(plan: Plan, parts: int | None) -> list[int]:
     """As in a real model, the last is small."""
     if not (plan.align and plan.align.visits):
         return []
-    weights, side = plan.layout.size, plan.align.visits.settings.side
-    shares = [*[4] * (parts - 1 if parts else round(weights / side**2)), 1]
+    weights, most = plan.layout.size, plan.align.visits.settings.block_values
+    shares = [*[4] * (parts - 1 if parts else round(weights / most)), 1]
     return [weights * share // sum(shares) for share in shares]

@@ -9,6 +9,7 @@ import numpy as np
 
 from experiments.whole import snapshot
 from experiments.whole.directions_and_rest import Rounded
+from skerry.formats.whole import WholeSettings
 from skerry.linux import keep_little_freed_memory
 from skerry.tensors import planes, rice
 from skerry.whole import wire
@@ -54,7 +55,7 @@ def gradient_coders(random):
     for name, rounded in {"4 directions and the rest": rest, "16 directions": Factors.of(gradient, 16, 4, 0.6)}.items():
         error = spread(rounded.values() - gradient) / spread(gradient)
         print(f"{name}: {bits(wire.pack(b'', *rounded.arrays)):.2f} bits, error {error:.2f}")
-    [block] = cut({"weights": random.normal(size=(SIDE, SIDE)).astype(np.float32)}, SIDE)
+    [block] = cut({"weights": random.normal(size=(SIDE, SIDE)).astype(np.float32)}, WholeSettings(SIDE**2))
     print(f"a snapshot: {bits(snapshot.take(block, gradient, 5)):.2f} bits")
 
 

@@ -13,7 +13,7 @@ from torch import nn
 from torch.nn.functional import cross_entropy, normalize
 
 from experiments.whole.exposure import CLASSES, figures, rows_of
-from skerry.formats.whole import CodingSettings
+from skerry.formats.whole import CodingSettings, WholeSettings
 from skerry.whole import gradients
 from skerry.whole.blocks import cut
 
@@ -38,7 +38,7 @@ def gradient(model, layer, features, labels):
 
 def last_message(model, layer, batches):
     """It carries what the earlier ones left out."""
-    (block,) = cut({"weight": model[layer].weight[:BLOCK_UNITS].detach().numpy()}, UNITS)
+    (block,) = cut({"weight": model[layer].weight[:BLOCK_UNITS].detach().numpy()}, WholeSettings(UNITS**2))
     sender = gradients.Sender(block, CodingSettings())
     sent = [sender.send(gradient(model, layer, *batch).numpy()) for batch in batches]
     return torch.from_numpy(gradients.read(block, sent[-1]))

@@ -14,7 +14,7 @@ import torch
 from torch import nn
 from torch.nn.functional import cross_entropy, normalize
 
-from skerry.formats.whole import CodingSettings
+from skerry.formats.whole import CodingSettings, WholeSettings
 from skerry.whole import gradients
 from skerry.whole.blocks import cut
 
@@ -56,7 +56,7 @@ def guesses(model, features, labels, way):
     outputs = model(features)
     (errors,) = torch.autograd.grad(cross_entropy(outputs, labels), outputs, retain_graph=True)
     (gradient,) = torch.autograd.grad(outputs, model[0].weight, way(errors))
-    (block,) = cut({"weight": model[0].weight.detach().numpy()}, UNITS)
+    (block,) = cut({"weight": model[0].weight.detach().numpy()}, WholeSettings(UNITS**2))
     got = torch.from_numpy(gradients.read(block, gradients.Sender(block, CodingSettings()).send(gradient.numpy())))
     return torch.cat([got, torch.linalg.svd(got, full_matrices=False).Vh[:16]])
 

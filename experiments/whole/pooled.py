@@ -63,7 +63,7 @@ def losses(trial, sites, withheld=False):
 
 
 def train(trial, run, settings):
-    replica, steering, share = Replica(trial.model, settings.side), Steering(), 1 / run.laps / run.cells
+    replica, steering, share = Replica(trial.model, settings), Steering(), 1 / run.laps / run.cells
     states = [State(block, settings) for block in replica.blocks]
     views = [list(map(View.first, replica.blocks)) for _ in range(run.cells)]
     readings = {site: Reading(max(1, int(rows))) for site, rows in enumerate(trial.mass)}

@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.formats.whole import WholeSettings
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.whole.replica import Replica
@@ -26,7 +27,7 @@ def sketched(average, initial):
 
 def whole(average, initial):
     model, random = copy.deepcopy(average), np.random.default_rng(0)
-    replica = Replica(model, 512, None, RestingInPasses(model, state_of(model), initial))
+    replica = Replica(model, WholeSettings(), None, RestingInPasses(model, state_of(model), initial))
     replica.load((each, each.base + random.normal(0, 0.1, each.base.shape).astype("f")) for each in replica.blocks)
     return {**state_of(average), **replica.moved()}
 

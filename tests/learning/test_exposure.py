@@ -5,7 +5,7 @@ import torch
 from torch.nn.functional import normalize
 
 from skerry.data.batches import Rows, shuffled
-from skerry.formats.whole import CodingSettings
+from skerry.formats.whole import CodingSettings, WholeSettings
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.learning.whole.member import Member
@@ -54,7 +54,9 @@ def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
         optimizer.step()
         optimizer.zero_grad()
     source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 600, "", "", 0)), model, 0, None)
-    member = Member(replica := Replica(model, 512), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS, cells=1)
+    member = Member(
+        replica := Replica(model, WholeSettings()), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS, cells=1
+    )
     with pytest.raises(StopIteration) as sent:
         next(member.send(Steering(), LEAST_ROWS))
     guesses = normalize(torch.from_numpy(gradients.read(replica.blocks[0], sent.value.value[0])))
@@ -65,6 +67,6 @@ def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
 def test_no_loss_on_a_few_steering_rows_leaves_a_site():
     model, rows = torch.nn.Linear(32, 4), Rows(torch.randn(100, 32), torch.arange(100) % 4)
     source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 4, "", "", 0)), model, 0, None)
-    member = Member(Replica(model, 512), source, CodingSettings(), 100, LEAST_ROWS, cells=1)
+    member = Member(Replica(model, WholeSettings()), source, CodingSettings(), 100, LEAST_ROWS, cells=1)
     list(member.score_view())
     assert not 0 < member.reading().withheld.rows < LEAST_ROWS

@@ -5,6 +5,7 @@ import copy
 import pytest
 import torch
 
+from skerry.formats.whole import WholeSettings
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.whole.replica import Replica
@@ -65,7 +66,7 @@ def test_a_site_that_saw_no_row_writes_ranges_that_suit_the_weights(version, bat
     average, (features, _) = start_observers(task["build_model"]()), task["rows"](0)
     for _ in range(batches):
         average(features[:64])
-    member, writer = (Replica(copy.deepcopy(average), 512) for _ in range(2))
+    member, writer = (Replica(copy.deepcopy(average), WholeSettings()) for _ in range(2))
     weights = [3 * block.base for block in member.blocks]
     for _ in range(40):
         member.load(zip(member.blocks, weights, strict=True))

@@ -8,6 +8,7 @@ import torch
 from torch import nn
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from skerry.formats.whole import WholeSettings
 from skerry.learning.resting import RestingInPasses, Unmoved
 from skerry.learning.whole.replica import Replica
 from skerry.tasks.model import state_of
@@ -61,7 +62,7 @@ def test_whole_passes_leave_what_an_average_that_has_trained_left(has_trained):
     model = copy.deepcopy(start := tagger())
     if has_trained:
         step(model, (0, 3), 0)
-    replica, sums = Replica(model, 512, None, RestingInPasses(model, state_of(model), state_of(start))), {}
+    replica, sums = Replica(model, WholeSettings(), None, RestingInPasses(model, state_of(model), state_of(start))), {}
     replica.load((block, block.base + np.float32(0.1)) for block in replica.blocks)
     model(torch.arange(8)).sum().backward()
     assert replica.add_gradient(sums, 8) and ("1.weight" in sums) != has_trained
@@ -81,7 +82,7 @@ def test_the_passes_train_the_layers_under_a_head_that_began_at_zero(steps, rate
             step(model, layers, seed, rate)
             unmoved.end_update()
     resting = RestingInPasses(model, state_of(model), state_of(start), ["", unmoved.encode()])
-    replica, sums = Replica(model, 512, None, resting), {}
+    replica, sums = Replica(model, WholeSettings(), None, resting), {}
     model(torch.arange(8)).square().sum().backward()
     assert replica.add_gradient(sums, 8) and ("1.weight" in sums) == (1 in layers)
     assert bool(unmoved.encode()) == (steps != 2)

@@ -8,6 +8,7 @@ from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
+from skerry.whole.cutting import block_shapes
 from tests.planning.test_align import HOUR_S, northwake, request
 
 
@@ -39,18 +40,25 @@ def test_a_larger_model_takes_more_rows_in_a_pass():
     assert large.rows > 20 * small.rows
 
 
-def test_wide_matrices_are_cut_into_the_largest_blocks_that_cost_no_passes():
-    def side(shapes, hours=72):
-        asked = request(600, shapes, rate_bytes_s=250_000, duration_s=hours * HOUR_S, round_trip_s=1.2, turns="whole")
-        return plan_for(asked).align.visits.settings.side
+def pieces(shapes, merge_hours=36):
+    """Of the first matrix."""
+    times = {"duration_s": 72 * HOUR_S, "align_s": merge_hours * HOUR_S, "round_trip_s": 1.2}
+    asked = request(600, shapes, rate_bytes_s=250_000, turns="whole", **times)
+    return len(block_shapes(shapes[0], plan_for(asked).align.visits.settings))
 
-    assert side([(5000, 10_000)]) == side([(768, 1536)] * 8) == 1024
-    assert side([(768, 1536)] * 8, hours=16) == side([(512, 512)] * 40) == side([(1000, 1000)]) == 512
+
+def test_wide_matrices_stay_whole_or_are_halved_as_far_as_the_hours_allow():
+    assert pieces([(2500, 2500)] * 8, merge_hours=57) <= 2 < pieces([(2500, 2500)] * 8, merge_hours=12)
+    assert pieces([(768, 1536)] * 8) == pieces([(512, 512)] * 40) == 1
+
+
+def test_one_matrix_that_is_the_whole_model_has_several_owners():
+    assert pieces([(1000, 1000)]) == 4
 
 
 def test_a_small_model_in_a_hurry_gets_more_owners():
     hurried, unhurried = (plan_for(request(600, turns="whole", duration_s=hours * HOUR_S)) for hours in (6, 100))
-    assert hurried.align.visits.settings.side < unhurried.align.visits.settings.side == 512
+    assert hurried.align.visits.settings.most_values < unhurried.align.visits.settings.most_values == 512**2
     assert hurried.align.visits.laps > 0.85 * unhurried.align.visits.laps
 
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.whole import WholeSettings
 from skerry.tensors import correction
 from skerry.tensors.codec import Codec
 from skerry.whole.blocks import cut
@@ -42,4 +43,4 @@ def test_a_correction_takes_no_copy(states):
 
 
 def test_blocks_take_only_their_base(states):
-    assert copies_for(cut, states[0], 512) < 1.25
+    assert copies_for(cut, states[0], WholeSettings()) < 1.25

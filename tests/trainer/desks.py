@@ -25,7 +25,7 @@ from skerry.trainer.jobs import train
 from tests.fleets import write_fleet
 
 SITES, PATIENCE_S = 4, 120
-SETTINGS = WholeSettings(24, step=StepSettings(rate=0.2), pace=PaceSettings(decay=0.0))  # for a few visits
+SETTINGS = WholeSettings(24**2, step=StepSettings(rate=0.2), pace=PaceSettings(decay=0.0))  # for a few visits
 
 
 def write_sites(folder, task, *, rows=128, settings=SETTINGS, **training):

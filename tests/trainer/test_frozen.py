@@ -6,6 +6,7 @@ import pytest
 import torch
 
 import skerry
+from skerry.formats.whole import WholeSettings
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.whole.replica import Replica
@@ -99,7 +100,7 @@ def test_the_passes_have_one_shape_at_sites_that_have_frozen_a_batchnorm_and_at_
     def shapes(model):
         initial = state_of(model)
         resting = RestingInPasses(model, {name: each + 1 for name, each in initial.items()}, initial)
-        return NormSurvey(model, resting.statistics).size, Replica(model, 16, resting=resting).kinds
+        return NormSurvey(model, resting.statistics).size, Replica(model, WholeSettings(16**2), resting=resting).kinds
 
     assert shapes(with_batchnorm(True)) == shapes(with_batchnorm(False))
 

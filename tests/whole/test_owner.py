@@ -22,7 +22,7 @@ def noise(seed, shape=SHAPE):
     return np.random.default_rng(seed).normal(size=shape).astype(np.float32)
 
 
-BLOCK, TABLE, VECTORS = cut({"matrix": noise(0), "table": noise(1), "vector": noise(2, 999)}, 256, {"table"})
+BLOCK, TABLE, VECTORS = cut({"matrix": noise(0), "table": noise(1), "vector": noise(2, 999)}, SETTINGS, {"table"})
 KINDS = [BLOCK, TABLE, VECTORS]
 STRONG = noise(1, (200, 3)) @ noise(2, (3, 150))
 

@@ -144,7 +144,7 @@ class SiteDesk:
         average = StoredState(self._folder.average)
         with np.errstate(over="ignore"):  # of a mask
             base = kinds.base(self._layout, lambda name: average[name].astype(np.float32, copy=False))
-        return [SavedView(part, drawer) for part in parts_of(kinds.cut(base, self._settings.side), self._settings)]
+        return [SavedView(part, drawer) for part in parts_of(kinds.cut(base, self._settings), self._settings)]
 
     def _clear(self) -> None:
         shutil.rmtree(self._folder.views, ignore_errors=True)

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 Positive = Annotated[float, Meta(gt=0)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -53,7 +53,12 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    side: Annotated[int, Meta(ge=2)] = 512  # the most rows and columns of a block
+    most_values: Annotated[int, Meta(ge=4)] | UnsetType = UNSET  # of a block, and of a run of blocks with one owner
+    side: Annotated[int, Meta(ge=2)] | UnsetType = UNSET  # plans from before 0.13.0 bound a block's rows and columns
     coding: CodingSettings = CodingSettings()
     step: StepSettings = StepSettings()
     pace: PaceSettings = PaceSettings()
+
+    @property
+    def block_values(self) -> int:
+        return self.side**2 if self.side else self.most_values or 512**2

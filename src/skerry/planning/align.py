@@ -14,12 +14,13 @@ from skerry.formats.align import FINAL_EXTRA_BITS, AlignPlan, SumSize
 from skerry.formats.layout import Layout
 from skerry.formats.plan import AlignSchedule, SitePlan
 from skerry.formats.visits import last_cells
+from skerry.formats.whole import WholeSettings
 from skerry.merge.align.course import LEAST_TURN_PASSES
 from skerry.merge.visits.course import MOST_SHARE
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
-from skerry.planning.visits import FEWEST_OWNERS, LARGER_SIDES, SIDES, VisitCosts
+from skerry.planning.visits import BLOCK_VALUES, VisitCosts
 from skerry.tensors.correction import correction_bytes
 
 LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
@@ -37,7 +38,8 @@ MOST_LAPS, MOST_CLOSING_SHARE = 6, 0.7
 PASSES_WORTH, WIDTH_WORTH = 1.8, 0.2  # what doubling either gains, against doubling the size of a pass
 LEAST_VISITS, MOST_VISITS = 4, 256  # of each cell
 CALM_SHARE = 0.625  # of their time, that visits are planned to fill: at half the pace, four fifths of them still fit
-SMALLER_BLOCKS_WORTH = 1.3  # in visits
+DIRECTIONS_WORTH = 0.5  # what doubling the directions in a gradient gains, against doubling the visits
+FEWEST_OWNERS = 4  # unless the blocks are of the usual size
 SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
 
@@ -87,16 +89,16 @@ class AlignCosts:
         """What the mean site keeps in case its cell ends the visits, and must share their result."""
         return self.transfer_bytes(self.final_bytes) * len(last_cells(self.costs.cells)) // self.costs.cells
 
-    def visit(self, side: int) -> VisitCosts:
-        return VisitCosts(self.layout, self.costs, side)
+    def visit(self, cut: WholeSettings) -> VisitCosts:
+        return VisitCosts(self.layout, self.costs, cut)
 
     def by_purpose(self, schedule: AlignSchedule) -> dict[Purpose, int]:
         """What the mean site sends without faults."""
         sums = schedule.sums
         if visits := schedule.visits:
             return {
-                Purpose.PASSES: visits.laps * self.visit(visits.settings.side).pass_bytes,
-                Purpose.HANDOVER: visits.laps * self.visit(visits.settings.side).handover_bytes,
+                Purpose.PASSES: visits.laps * self.visit(visits.settings).pass_bytes,
+                Purpose.HANDOVER: visits.laps * self.visit(visits.settings).handover_bytes,
                 Purpose.SEAL: self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes // self.costs.members,
             }
         return {
@@ -112,7 +114,7 @@ class AlignCosts:
         """
         sums, costs = schedule.sums, self.costs
         if visits := schedule.visits:
-            visits_s = schedule.passes(costs.cells) * self.visit(visits.settings.side).floor_s
+            visits_s = schedule.passes(costs.cells) * self.visit(visits.settings).floor_s
             return visits_s + self.transfer_bytes(self.final_bytes) / costs.rate_bytes_s
         turns, pass_s = sums.turns(costs.cells), schedule.pass_bytes / costs.rate_bytes_s
         turn_s = sums.turn_passes * (pass_s + (1 + (sums.width > 1)) * costs.round_trip_s)
@@ -168,7 +170,7 @@ def _schedule_visits(
     kept_bytes = closing_bytes + align.sharing_bytes
     handover_s = align.transfer_s(align.final_bytes, HANDOVER_ROUND_TRIPS)
     seal_s = 2 * handover_s + align.transfer_s(0, SEAL_ROUND_TRIPS + costs.cells)
-    state_bytes = round(align.visit(SIDES[0]).payload_bytes.state)
+    state_bytes = round(align.visit(WholeSettings()).payload_bytes.state)
     ending_s = align.transfer_s(state_bytes, HANDOVER_ROUND_TRIPS) + 2 * handover_s + seal_s
 
     def laps_of(visit: VisitCosts) -> int:
@@ -176,13 +178,13 @@ def _schedule_visits(
         timely = (CALM_SHARE * most_s - ending_s) / (costs.cells * visit.duration_s(own_s))
         return int(min(affordable, timely, request.most_passes or MOST_VISITS))
 
-    visit, *others = map(align.visit, SIDES)
-    for smaller in others:
-        visit = smaller if laps_of(smaller) > SMALLER_BLOCKS_WORTH * laps_of(visit) else visit
-    larger = (each for each in map(align.visit, LARGER_SIDES) if each.owners >= FEWEST_OWNERS)
-    visit = next((each for each in larger if each.blocks < visit.blocks and laps_of(each) >= laps_of(visit)), visit)
-    if (laps := laps_of(visit)) < min(LEAST_VISITS, request.most_passes or LEAST_VISITS) or costs.cells < 2:
+    usual = WholeSettings().block_values  # the nearest to it wins a tie
+    cuts = (align.visit(WholeSettings(each)) for each in sorted(BLOCK_VALUES, key=lambda each: abs(each - usual)))
+    shared = (each for each in cuts if each.owners >= FEWEST_OWNERS or each.cut.block_values <= usual)
+    enough = [each for each in shared if laps_of(each) >= min(LEAST_VISITS, request.most_passes or LEAST_VISITS)]
+    if not enough or costs.cells < 2:
         return None
+    laps = laps_of(visit := max(enough, key=lambda each: laps_of(each) * each.directions**DIRECTIONS_WORTH))
     expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
     duration_s = min(most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
     visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request)

@@ -10,6 +10,7 @@ from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
+from skerry.whole.cutting import block_shapes, runs
 
 
 class Payloads(NamedTuple):
@@ -28,15 +29,14 @@ HANDSHAKES_A_CELL = 12  # with the last cell's owners
 ROUND_TRIPS = 12
 CODING_S_A_VALUE = 1e-7
 USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
-SIDES = 512, 256, 128  # of a block. Smaller ones learn a little less, but a small model then has more owners
-LARGER_SIDES, FEWEST_OWNERS = (1024, 768), 4  # factors hold less of a small cut from a wide matrix (journal/size.md)
+BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 47))  # the largest takes an owner 1 GB
 
 
 @dataclass(frozen=True)
 class VisitCosts:
     layout: Layout
     costs: Costs
-    side: int
+    cut: WholeSettings
 
     @cached_property
     def _tensors(self) -> list[TensorSpec]:
@@ -48,11 +48,18 @@ class VisitCosts:
 
     @cached_property
     def _matrices(self) -> list[tuple[int, int]]:
-        return [sides for tensor in self._tensors if min(sides := _as_matrix(tensor)) > 1]
+        """The shapes of all blocks but those of vectors."""
+        return [shape for tensor in self._tensors for shape in block_shapes(tensor.shape, self.cut)]
 
-    @cached_property
+    @property
     def blocks(self) -> int:
-        return 1 + sum(math.ceil(rows / self.side) * math.ceil(columns / self.side) for rows, columns in self._matrices)
+        return 1 + len(self._matrices)
+
+    @property
+    def directions(self) -> float:
+        """How many a gradient's factors have for the mean weight, up to a constant."""
+        counts = (rows * columns * rows * columns / (rows + columns) for rows, columns in self._matrices)
+        return 1 + sum(counts) / self._values
 
     @cached_property
     def payload_bytes(self) -> Payloads:
@@ -60,9 +67,11 @@ class VisitCosts:
         bits = (values * m + (self._values - values) * v for m, v in zip(MATRIX_BITS, VECTOR_BITS, strict=True))
         return Payloads(*(each / 8 + BLOCK_BYTES * self.blocks for each in bits))
 
-    @property
+    @cached_property
     def owners(self) -> int:
-        return max(1, min(self.costs.columns, round(self._values / self.side**2)))
+        """As many as there would be if each had as much as the busiest."""
+        largest = max(map(sum, runs(map(math.prod, self._matrices), self.cut)), default=self._values)
+        return max(1, min(self.costs.columns, round(self._values / largest)))
 
     @property
     def pass_bytes(self) -> int:
@@ -107,13 +116,8 @@ class VisitCosts:
             gradient_s=work_s + min(spare_s / 4, max(1.0, visit_s / 2)),
             duration_s=duration_s,
             rows=request.split.visit_rows or max(USUAL_ROWS, self._values // VALUES_A_ROW),
-            settings=WholeSettings(self.side, pace=PaceSettings(has_parent=request.parent is not None)),
+            settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
         )
 
     def _billed(self, payload_bytes: float) -> int:
         return self.costs.bulk_bytes(payload_bytes, self.costs.batch_bytes)
-
-
-def _as_matrix(tensor: TensorSpec) -> tuple[int, int]:
-    rows = next((side for side in tensor.shape if side > 1), 1)
-    return rows, tensor.size // rows

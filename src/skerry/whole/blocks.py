@@ -1,6 +1,5 @@
 """Cuts a model's trained weights into blocks, each of which is a matrix with one owner."""
 
-import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
@@ -9,8 +8,10 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.formats.whole import WholeSettings
 from skerry.tensors.addends import Values
 from skerry.tensors.masks import Flags, masks_in, unmasked
+from skerry.whole.cutting import as_matrix, even_parts, places
 
 Kind = Literal["matrix", "table", "vectors", "statistics"]
 Arrays = Mapping[str, NDArray[Any]]
@@ -61,7 +62,7 @@ class Block:
     def put(self, values: Values, arrays: Arrays) -> None:
         """Writes into contiguous arrays, and leaves their masks as they are."""
         for name, shape, there, here in self.pieces:
-            part = arrays[name].reshape(shape, copy=False)[there]
+            part = arrays[name].reshape(shape)[there]
             is_free = True if self.fixed is None else ~self.fixed.ravel()[here].reshape(part.shape)
             np.copyto(part, values.ravel()[here].reshape(part.shape), "unsafe", is_free)
 
@@ -70,12 +71,14 @@ class Block:
         return values if self.fixed is None else np.where(self.fixed, np.float32(0), values)
 
 
-def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Collection[str] = ()) -> list[Block]:
+def cut(
+    base: Arrays, settings: WholeSettings, tables: Collection[str] = (), statistics: Collection[str] = ()
+) -> list[Block]:
     """`base` has the tensors that move, in the model's order. `tables` are embeddings, and `statistics` BatchNorm's.
 
     A convolution is a matrix with a row for each output. The cut depends on names and shapes alone.
     """
-    shapes = {name: _as_matrix(values.shape) for name, values in base.items() if values.size}
+    shapes = {name: as_matrix(values.shape) for name, values in base.items() if values.size}
     masks = {name: mask for name in shapes if (mask := masks_in(base[name])) is not None}
     free = {name: ~masks[name] if name in masks else np.broadcast_to(True, base[name].shape) for name in shapes}
     spreads = {name: spread(unmasked(base[name], masks.get(name)).astype(np.float32, copy=False)) for name in shapes}
@@ -94,7 +97,7 @@ def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Colle
         shape, usual = shapes[name], _usual(unmasked(base[name], masks.get(name)))
         size = max(min(spreads[name], usual), LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
         fineness = END_FINENESS if name in (matrices[0], matrices[-1]) and math.prod(shape) < small else 1
-        for there in itertools.product(_parts(shape[0], side), _parts(shape[1], side)):
+        for there in places(shape, settings):
             rows, columns = (each.stop - each.start for each in there)
             piece = Piece(name, shape, there, slice(0, rows * columns))
             add("table" if name in tables else "matrix", [piece], [size] * rows, columns, fineness)
@@ -129,21 +132,10 @@ def _taken(pieces: Collection[Piece], shape: tuple[int, int], arrays: Arrays) ->
     return values
 
 
-def _as_matrix(shape: tuple[int, ...]) -> tuple[int, int]:
-    rows = next((side for side in shape if side > 1), 1)
-    return rows, math.prod(shape) // rows
-
-
-def _parts(length: int, longest: int) -> list[slice]:
-    """Of nearly equal lengths."""
-    count = math.ceil(length / longest)
-    return [slice(length * part // count, length * (part + 1) // count) for part in range(count)]
-
-
 def _packed(lengths: Mapping[str, int]) -> Iterator[list[Piece]]:
     pieces, used, room = list[Piece](), 0, VECTOR_ROWS * VECTOR_COLUMNS
     for name, length in lengths.items():
-        for part in _parts(length, room):
+        for part in even_parts(length, math.ceil(length / room)):
             count = part.stop - part.start
             if used + count > room:
                 yield pieces

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from skerry.formats.layout import Layout
+from skerry.formats.whole import WholeSettings
 from skerry.tensors.addends import Values
 from skerry.whole.blocks import Block, cut
 
@@ -23,8 +24,8 @@ class Kinds(Struct, frozen=True):
         names = (spec.name for spec in layout.tensors if spec.trainable or spec.name in statistics)
         return {name: _logarithm(read(name)) if name in self.variances else read(name) for name in names}
 
-    def cut(self, base: dict[str, Values], side: int) -> list[Block]:
-        return cut(base, side, self.tables, self.means | self.variances)
+    def cut(self, base: dict[str, Values], settings: WholeSettings) -> list[Block]:
+        return cut(base, settings, self.tables, self.means | self.variances)
 
 
 def _logarithm(variances: Values) -> Values:

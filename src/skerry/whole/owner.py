@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skerry.formats.whole import StepSettings
 from skerry.tensors.addends import Values
 from skerry.whole import gradients
-from skerry.whole.blocks import spread
+from skerry.whole.blocks import Block, spread
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
+from skerry.whole.steps import Pace
 from skerry.whole.views import View
 from skerry.whole.wire import Damaged
 
@@ -27,26 +29,45 @@ def change_for(view: View, state: State, most_bytes: int | None = None) -> bytes
 
 def step(state: State, messages: Mapping[int, bytes], steering: Steering) -> Stepped:
     """With whatever has come from members that have a share, in any order. If nothing has, the block stands still."""
-    block, shares = state.block, steering.shares
-    received, damaged = dict[int, Values](), list[int]()
+    total, stepped = total_of(state.block, state.settings.step, messages, steering.shares)
+    if total is not None:
+        apply(state, total, steering.pace)
+    return stepped
+
+
+def total_of(
+    block: Block, settings: StepSettings, messages: Mapping[int, bytes], shares: Mapping[int, float]
+) -> tuple[Values | None, Stepped]:
+    """A mean of bounded gradients, and no median of them: few members may have the rows that matter.
+
+    Only one gradient is in memory at a time. So if any is too long, all are read a second time.
+    """
+    total, lengths, damaged = np.zeros(block.shape, np.float32), dict[int, float](), list[int]()
     for member in sorted(member for member, message in messages.items() if message and shares.get(member, 0) > 0):
         try:
-            received[member] = gradients.read(block, messages[member])
+            gradient = gradients.read(block, messages[member])
         except Damaged:
             damaged.append(member)
-    if not (lengths := {member: length for member, each in received.items() if (length := spread(each))}):
-        return Stepped({}, damaged)
-    # A mean of bounded gradients, and no median of them: few members may have the rows that matter.
-    median, bound = statistics.median_low(lengths.values()), state.settings.step.bound
-    whole = sum(shares[member] for member in received) if block.kind == "statistics" else 1
-    total = np.zeros(block.shape, np.float32)
-    for member, length in lengths.items():
-        received[member] *= shares[member] / whole * min(1.0, bound * median / length)
-        total += received[member]
+        else:
+            lengths[member] = spread(gradient)
+            total += np.multiply(gradient, shares[member], out=gradient)
+    if not any(lengths.values()):
+        return None, Stepped({}, damaged)
+    median = statistics.median_low(filter(None, lengths.values()))
+    if bounded := {member: each / median for member, each in lengths.items() if each > settings.bound * median}:
+        total[:] = 0
+        for member, length in lengths.items():
+            kept = settings.bound * median / length if member in bounded else 1.0
+            total += gradients.read(block, messages[member]) * np.float32(shares[member] * kept)
+    if block.kind == "statistics":
+        total /= sum(shares[member] for member in lengths)
+    return block.freed(total), Stepped(bounded, damaged)
+
+
+def apply(state: State, total: Values, pace: Pace) -> None:
     state.rule.steps += 1
-    if steering.pace.retreats:
+    if pace.retreats:
         state.rule.retreat(state.weights)
     else:
-        state.rule.step(state.weights, block.freed(total), steering.pace)
-    state.weights = block.freed(state.weights)
-    return Stepped({member: each / median for member, each in lengths.items() if each > bound * median}, damaged)
+        state.rule.step(state.weights, total, pace)
+    state.weights = state.block.freed(state.weights)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import islice
 from typing import TypeVar
 
 import msgspec
@@ -10,6 +11,7 @@ import msgspec
 from skerry.formats.whole import WholeSettings
 from skerry.whole import owner
 from skerry.whole.blocks import Block
+from skerry.whole.cutting import runs
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
 from skerry.whole.wire import CHECKSUM_BYTES, Damaged, checksum
@@ -51,15 +53,10 @@ class Part:
         return joined(written)
 
 
-def parts_of(blocks: Iterable[Block], settings: WholeSettings) -> Iterator[Part]:
-    run, size, number = list[Block](), 0, 0
-    for block in blocks:
-        if run and size + block.size > settings.side**2:
-            yield Part(number, run, settings)
-            run, size, number = [], 0, number + 1
-        run.append(block)
-        size += block.size
-    yield Part(number, run, settings)
+def parts_of(blocks: Sequence[Block], settings: WholeSettings) -> Iterator[Part]:
+    left = iter(blocks)
+    for number, run in enumerate(runs((block.size for block in blocks), settings)):
+        yield Part(number, list(islice(left, len(run))), settings)
 
 
 def joined(messages: Iterable[bytes]) -> bytes:

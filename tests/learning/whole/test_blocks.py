@@ -1,6 +1,7 @@
 import copy
 
 import numpy as np
+import pytest
 import torch
 from torch import nn
 
@@ -9,19 +10,20 @@ from skerry.learning.align.modes import set_modes
 from skerry.learning.whole.replica import Replica
 from skerry.whole import owner
 from skerry.whole.blocks import cut
+from skerry.whole.cutting import block_shapes
 from skerry.whole.gradients import Sender
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
 from skerry.whole.steps import Pace
 from skerry.whole.views import View
 
-SMALL = WholeSettings(side=16)
+SMALL = WholeSettings(16**2)
 SHAPES = [(101, 67), (5, 3, 3, 3), (1, 9, 40), (1, 70), (70, 1), (), (3,), (70_001,), (0, 4)]
 
 
 def test_every_weight_is_in_one_block():
     base = {str(shape): np.random.default_rng(0).normal(size=shape).astype(np.float32) for shape in SHAPES}
-    blocks, copied = cut(base, 32), {name: np.zeros_like(values) for name, values in base.items()}
+    blocks, copied = cut(base, WholeSettings(side=32)), {name: np.zeros_like(values) for name, values in base.items()}
     for block in blocks:
         block.put(block.take(base), copied)
     assert all(np.array_equal(copied[name], base[name]) for name in base)
@@ -30,10 +32,25 @@ def test_every_weight_is_in_one_block():
     assert matrices == {(25, 22), (25, 23), (26, 22), (26, 23), (5, 27), (9, 20)}
 
 
+@pytest.mark.parametrize(
+    ("shape", "most_values", "shapes"),
+    [
+        ((2500, 2500), 1 << 23, [(2500, 2500)]),
+        ((2500, 2500), 1 << 22, [(1250, 2500)] * 2),
+        ((1024, 4096), 1 << 21, [(1024, 2048)] * 2),
+        ((10, 50_000), 1 << 23, [(10, 510)] * 98),
+        ((6000, 6000), 1 << 30, [(3000, 3000)] * 4),
+    ],
+)
+def test_a_matrix_is_cut_into_the_fewest_blocks_that_an_owner_can_take(shape, most_values, shapes):
+    found = block_shapes(shape, WholeSettings(most_values))
+    assert np.allclose(np.mean(found, 0), np.mean(shapes, 0), rtol=0.03) and sum(map(np.prod, found)) == np.prod(shape)
+
+
 def train(model, losses, passes=60, settings=SMALL):
     """Two cells take turns, each with a member for each of the `losses`."""
     set_modes(model, dropout=False)
-    replica = Replica(model, settings.side)
+    replica = Replica(model, settings)
     states = [State(block, settings) for block in replica.blocks]
     views = [list(map(View.first, replica.blocks)) for _ in range(2)]
     for number in range(passes):

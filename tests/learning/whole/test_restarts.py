@@ -21,7 +21,7 @@ def returning(value):
 def started():
     source = mock.Mock(classes={}, begin_pass=lambda *_: 0, fit=lambda _: returning(None))
     source.shift.evidence.return_value = ()
-    return Member(Replica(nn.Linear(2, 2), 512), source, SETTINGS.coding, 1000, 48, cells=2), source
+    return Member(Replica(nn.Linear(2, 2), WholeSettings()), source, SETTINGS.coding, 1000, 48, cells=2), source
 
 
 @pytest.mark.parametrize(("missed", "retreats"), [(0, 1), (20, 0)])

@@ -35,7 +35,7 @@ from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
 from skerry.planning.planner import LEAST_ROWS, plan_for
 from skerry.planning.request import PlanRequest, Split
-from skerry.planning.visits import LARGER_SIDES
+from skerry.planning.visits import BLOCK_VALUES
 from skerry.tasks.loading import SiteInfo, Task, fleets_site, load_task
 from skerry.tasks.model import fleets_model, initial_model, layout_of
 from skerry.tasks.scaling.readings import Readings
@@ -94,7 +94,7 @@ class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     away_from: Share = 0.0  # the progress at which they leave
     away_until: Share = 0.0  # they are not back before this one, however long the fleet waits,
     away_for: Annotated[float, Meta(ge=0)] = 0.0  # nor before this share of the time that all passes take
-    settings: WholeSettings = WholeSettings(max(LARGER_SIDES))  # the planner may choose smaller blocks
+    settings: WholeSettings = WholeSettings(max(BLOCK_VALUES))  # the planner may choose smaller blocks
     device: str = ""  # for gradients; by default a GPU, if there is one
 
 
@@ -230,7 +230,8 @@ class Setup:
             return self.align.visits
         planned, settings = self.align.visits, self.trial.whole.settings
         pace = replace(settings.pace, has_parent=planned.settings.pace.has_parent)
-        return replace(planned, settings=replace(settings, side=min(settings.side, planned.settings.side), pace=pace))
+        most_values = min(settings.block_values, planned.settings.block_values)
+        return replace(planned, settings=replace(settings, most_values=most_values, pace=pace))
 
     @property
     def training_digest(self) -> str:

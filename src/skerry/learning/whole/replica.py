@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from skerry.formats.whole import WholeSettings
 from skerry.learning.align.shared import size_of
 from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.resting import RestingInPasses
@@ -31,7 +32,7 @@ class Replica:
     def __init__(
         self,
         model: nn.Module,
-        side: int,
+        settings: WholeSettings,
         teachers: Mapping[str, str] | None = None,
         resting: RestingInPasses | None = None,
     ) -> None:
@@ -42,7 +43,7 @@ class Replica:
         tables = (name for name, tensor in tensors.items() if any(tensor is each for each in embeddings))
         self.kinds = Kinds(frozenset(tables), frozenset(self.norms.means), frozenset(self.norms.variances))
         self._arrays = self.kinds.base(layout_of(model), lambda name: _array(tensors[name]).copy())
-        self.blocks = self.kinds.cut(self._arrays, side)
+        self.blocks = self.kinds.cut(self._arrays, settings)
         self._teachers, self._spectral = teachers or {}, SpectralNorms(model)
         doubles = (tensors[name] for name in self._arrays if tensors[name].dtype == torch.float64)
         self._exact_masks = [(each, masks_of(each)) for each in doubles]

@@ -38,7 +38,7 @@ class Visitor:
         load_state(model, average)
         teachers = teachers_of(plan.layout, average, initial := initial_weights(bundle))
         resting = RestingInPasses(model, average, initial, unmoved_in(bundle))
-        self._replica = Replica(model, settings.side, teachers, resting)
+        self._replica = Replica(model, settings, teachers, resting)
         self._member: Member | None = None
         if isinstance(gradients, TaskGradients):
             source: Source | None = TaskSource(gradients, model, bundle.index, training.metric)
