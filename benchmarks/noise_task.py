@@ -3,6 +3,8 @@
 import torch
 from torch import nn
 
+import skerry
+
 SIDE = 1000
 
 
@@ -14,6 +16,9 @@ def build_model():
 
 def site_data(site):
     return torch.zeros(32, SIDE), torch.zeros(32, SIDE)
+
+
+CONTRACT = skerry.Contract(skerry.Other())
 
 
 def loss(model, batch):

@@ -710,4 +710,5 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 ## Bugs and decisions of 0.13.0
 
+- [The task states what it means](the-contract.md)
 - [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)

@@ -11,6 +11,8 @@ from pathlib import Path
 import torch
 from torch import nn
 
+import skerry
+
 WIDTH = 256
 SKEWED = False
 sabotage = {}
@@ -47,6 +49,9 @@ def draw_rows(rows, index):
         is_kept = (features[:, :4].argmax(1) == index % 4) | (torch.rand(len(features), generator=draw) < 0.05)
         features = features[is_kept][:rows]
     return features, features[:, :4].argmax(1)
+
+
+CONTRACT = skerry.Contract(skerry.Classes())
 
 
 def loss(model, batch):

@@ -23,6 +23,7 @@ from skerry.formats.learning import LearningSettings
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.retention import keeper, made_rows, matching
 from skerry.tasks.loading import FleetInfo
+from skerry.tasks.objective import Objective
 
 ABSENT, BATCH, CACHE = [1, 3], 32, Path(tempfile.gettempdir(), "forgetting")
 USUAL = {module: dict(vars(module)) for module in (keeper, made_rows, matching)}
@@ -243,7 +244,9 @@ def main(name, *designs):
         if "shipped" in design:
             for module, usual in USUAL.items():  # such as WEIGHT=0.1
                 vars(module).update(usual | {key: type(usual[key])(design[key]) for key in design.keys() & usual})
-            keeper.keep(child, lambda: copy.deepcopy(model), len(rows[0]), 1).on_error = traceback.print_exception
+            keeper.keep(
+                child, lambda: copy.deepcopy(model), lambda _: Objective("classes"), len(rows[0]), 1
+            ).on_error = traceback.print_exception
         found = scores(train(child, rows, steps, design, stored), heldout)
         print(f"{name:10}{text:40}{found}  {time.process_time() - began_s:.0f} s", flush=True)
 

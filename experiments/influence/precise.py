@@ -3,9 +3,14 @@
 import torch
 from torch import nn
 
+import skerry
+
 
 def build_model():
     return nn.Sequential(nn.Linear(8, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 2))
+
+
+CONTRACT = skerry.Contract(skerry.Other())
 
 
 def loss(model, batch):

@@ -9,6 +9,7 @@ from torch.nn import functional
 
 from skerry.data.batches import shuffled
 from skerry.learning.retention import keeper
+from skerry.tasks.objective import Objective
 
 STEPS = 200
 
@@ -18,7 +19,7 @@ def tune(model, final, data, share=1.0, offsets=False, keeps=False):
     schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / 10, 1 - step / STEPS))
     offset = mix_offset(final, *next(shuffled(data, 2048, [1]))) if offsets else 0
     if keeps:
-        keeper.keep(model.train(), lambda: copy.deepcopy(final), len(data), 1)
+        keeper.keep(model.train(), lambda: copy.deepcopy(final), lambda _: Objective("classes"), len(data), 1)
     for batch in islice(shuffled(data, 64, [0]), STEPS):
         x, y = keeper.see(model, batch)
         (functional.mse_loss if y.is_floating_point() else functional.cross_entropy)(model(x) + offset, y).backward()

@@ -14,6 +14,7 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
+import skerry
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Trial
 from skerry.learning.statistics.buffers import FleetBuffers
@@ -57,6 +58,9 @@ def build_model():
 
 def build_optimizer(parameters):
     return torch.optim.Adam(parameters, 2e-3)
+
+
+CONTRACT = skerry.Contract(skerry.Quantities())
 
 
 def loss(model, batch):

@@ -7,12 +7,13 @@ import torch
 from skerry.formats.class_means import affordable_classes, decode_halves, decode_means
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import STANDARD
+from tests.contracts import OTHER
 
 
 def recorded(batches, site_rows=10**6, scales=STANDARD, decode=decode_means):
     means = ClassMeans(48, 16)
     for batch in batches:
-        means.see(batch)
+        means.see(batch, OTHER)
     return decode(means.encoded(lambda _: scales, site_rows))
 
 
@@ -57,10 +58,10 @@ def test_other_batches_give_no_means(batches):
 
 def test_a_short_life_does_not_replace_the_means_of_a_longer_one():
     first, second = ClassMeans(48, 16), ClassMeans(48, 16)
-    first.see(rows(200, 200))
+    first.see(rows(200, 200), OTHER)
     encoded = first.encoded(lambda _: STANDARD, 400)
     second.load_state_dict(first.state_dict())
-    second.see(rows(100))
+    second.see(rows(100), OTHER)
     assert second.encoded(lambda _: STANDARD, 400) == encoded
 
 

@@ -14,6 +14,7 @@ from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Trial
+from tests.contracts import CLASSES
 
 PATTERNS = torch.randn(4, 8, 16, generator=torch.Generator().manual_seed(0))
 RECORD = Taught((0.85, 0.05, 0.05, 0.05), (9000,) * 4)
@@ -59,7 +60,7 @@ def recalls(model):
 def new_healthy_patterns(taught):
     """The recalls before and after a month in which the faults are also five times rarer."""
     model = copy.deepcopy(parent := parent_of(healthy_patterns=5))
-    keeper.keep(model, lambda: copy.deepcopy(parent), 8000, 4).census = Census(8000, 4, taught)
+    keeper.keep(model, lambda: copy.deepcopy(parent), lambda _: CLASSES, 8000, 4).census = Census(8000, 4, taught)
     recipe = Recipe(model, None, pretrained=True)
     for step in range(300):
         recipe.step(rows(step, 32, (97.0, 1, 1, 1)), step / 300)

@@ -8,6 +8,7 @@ from skerry.learning.statistics.panel import Panel, Profile, summed_up
 from skerry.tasks.conversion import readings_of
 from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.targets import FarTargets, Targets
+from tests.contracts import QUANTITIES
 from tests.learning.test_scales import play, scales, trained, unexplained
 
 
@@ -86,7 +87,7 @@ FAULTS["varied, in a few more of one site's rows"] = [stops(pitch=0, share=0.045
 
 
 def targets(real=None):
-    return Targets(lambda: nn.Linear(2, 1), None, real)
+    return Targets(lambda: nn.Linear(2, 1), lambda: QUANTITIES, real)
 
 
 @pytest.mark.parametrize("name", FAULTS)

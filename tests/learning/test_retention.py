@@ -14,10 +14,13 @@ from skerry.formats.lineage import Inheritance, Taught
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
+from skerry.tasks.contract import Contract
 from skerry.tasks.conversion import convert, readings_of
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import layout_of
+from skerry.tasks.objective import Objective
 from skerry.workloads import vibration
+from tests.contracts import CLASSES, FLAGS
 
 STEPS, ROWS = 300, 30_000
 LAST_MONTH, THIS_MONTH = (0.05, 0.05, 0.05, 0), (0, 0.05, 0, 0.05)  # the shares of four faults
@@ -66,6 +69,11 @@ KINDS = {
     "embeddings": (lambda: Codes(5), functional.cross_entropy, as_codes),
     "each step": (lambda: dense(5), stepwise, as_steps),
 }
+MEANINGS = {
+    "one hot": Objective("classes", None, Contract(split=lambda batch: (batch[0], batch[1].argmax(-1)))),
+    "flags": FLAGS,
+    "chances of flags": Objective("flags", None, Contract(outputs=lambda chances: chances.logit(1e-7))),
+}
 
 
 def draw(count, shares, kind="classes"):
@@ -87,11 +95,13 @@ def parent_of(kind):
     return train(KINDS[kind][0](), kind, LAST_MONTH, 2 * STEPS)
 
 
-def child_of(parent, *, keeps=True):
+def child_of(parent, kind="classes", *, keeps=True):
+    """`kind` is one of `KINDS`, or an objective."""
+    meaning = kind if isinstance(kind, Objective) else MEANINGS.get(kind, CLASSES)
     torch.manual_seed(1)
     model = copy.deepcopy(parent).train()
     if keeps:
-        keeper.keep(model, lambda: copy.deepcopy(parent), ROWS, 1).on_error = pytest.fail
+        keeper.keep(model, lambda: copy.deepcopy(parent), lambda _: meaning, ROWS, 1).on_error = pytest.fail
     return model
 
 
@@ -109,7 +119,7 @@ def recalls(model, kind="classes"):
 def next_month(kind):
     """The recalls of the parent, of plain training, and with keeping."""
     parent = parent_of(kind)
-    children = (train(child_of(parent, keeps=keeps), kind, THIS_MONTH) for keeps in (False, True))
+    children = (train(child_of(parent, kind, keeps=keeps), kind, THIS_MONTH) for keeps in (False, True))
     return [recalls(model, kind) for model in (parent, *children)]
 
 
@@ -132,7 +142,7 @@ def test_a_new_fault_is_learned_as_well_as_without_keeping(kind):
 
 @pytest.mark.parametrize("kind", ["classes", "flags", "embeddings"])
 def test_a_spare_output_soon_costs_no_more_work(kind):
-    model = train(child_of(parent_of(kind)), kind, LAST_MONTH, 60)
+    model = train(child_of(parent_of(kind), kind), kind, LAST_MONTH, 60)
     assert vars(model)["_skerry_keeper"].state_dict()["steps"] < 20
 
 
@@ -150,7 +160,7 @@ def test_a_fault_that_looks_like_another_is_kept():
 
     torch.manual_seed(0)
     parent = trained(dense(4), (0.2, 0.2, 0, 0), 2 * STEPS)
-    child, (features, _) = trained(child_of(parent), (0, 0.2, 0, 0), STEPS), alike(4000, (1.0, 0, 0, 0))
+    child, (features, _) = trained(child_of(parent, "flags"), (0, 0.2, 0, 0), STEPS), alike(4000, (1.0, 0, 0, 0))
     before, after = (100 * (model(features)[:, 0] > 0).float().mean() for model in (parent, child))
     assert after > before - 5 > 50
 
@@ -190,7 +200,7 @@ def test_a_fault_that_has_become_very_rare_is_kept_for_two_months():
 
 def test_quantities_train_exactly_as_without_it():
     def trained(keeps):
-        model = child_of(parent, keeps=keeps)
+        model = child_of(parent, Objective("quantities"), keeps=keeps)
         recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
         for step in range(40):
             features = torch.randn(32, 16)
@@ -203,7 +213,7 @@ def test_quantities_train_exactly_as_without_it():
 
 def shares_train_as_without_it(last, levels, rows, logged=torch.clone):
     def trained(keeps):
-        model = child_of(parent, keeps=keeps)
+        model = child_of(parent, Objective("quantities"), keeps=keeps)
         recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
         for step in range(40):
             features = torch.randn(rows, 16)
@@ -232,7 +242,7 @@ def test_nor_are_those_with_a_few_set_points_in_batches_of_any_size():
 
 @pytest.mark.parametrize("is_mixed", [False, True])
 def test_an_absent_flag_is_kept_although_its_labels_are_smoothed_or_mixed(is_mixed):
-    model = child_of(parent_of("flags"))
+    model = child_of(parent_of("flags"), "flags")
     recipe = Recipe(model, None, loss=lambda model, batch: KINDS["flags"][1](model(batch[0]), batch[1]))
     for step in range(STEPS):
         (features, flags), share = draw(32, THIS_MONTH, "flags"), 0.3 * torch.rand(()) * is_mixed
@@ -240,35 +250,27 @@ def test_an_absent_flag_is_kept_although_its_labels_are_smoothed_or_mixed(is_mix
     assert all(recalls(model, "flags")[[1, 3]] > recalls(parent_of("flags"), "flags")[[1, 3]] - 5)
 
 
-# A batch, where its loss finds the labels, and what becomes of keeping.
+# A batch, and where its inputs and its labels are.
 BATCHES = {
-    "weights last": (lambda x, y: (x, y, 1.0 + (y == 2)), 1, "says so"),
-    "a mask last": (lambda x, y: {"x": x, "fault": y, "is_bad": torch.rand(len(y)) < 0.01}, "fault", "says so"),
-    "a turbine last": (lambda x, y: (x, y, torch.randint(3, y.shape)), 1, "says so"),
-    "quantities and a mask": (lambda x, y: (x, x[:, :5], torch.rand(len(y), 5) < 0.01), 1, "is off"),
-    "labels last": (lambda x, y: (x, torch.randint(5, y.shape), torch.rand(y.shape), y), 3, "keeps"),
-    "labels by name": (lambda x, y: {"x": x, "labels": y, "is_bad": y < 0}, "labels", "keeps"),
+    "weights last": (lambda x, y: (x, y, 1.0 + (y == 2)), 0, 1),
+    "a mask last": (lambda x, y: {"x": x, "fault": y, "is_bad": torch.rand(len(y)) < 0.01}, "x", "fault"),
+    "a turbine last": (lambda x, y: (x, y, torch.randint(3, y.shape)), 0, 1),
+    "labels last": (lambda x, y: (x, torch.randint(5, y.shape), torch.rand(y.shape), y), 0, 3),
 }
 
 
 @pytest.mark.parametrize("kind", BATCHES)
-def test_what_follows_the_labels_in_a_batch_is_not_taken_for_them(kind):
-    def loss(model, batch):
-        outputs = model(batch["x" if isinstance(batch, dict) else 0])
-        return (functional.mse_loss if outcome == "is off" else functional.cross_entropy)(outputs, batch[place])
-
-    def trained(keeps):
-        model = child_of(parent, keeps=False)
-        if keeps:
-            keeper.keep(model, lambda: copy.deepcopy(parent), ROWS, 1).on_error = errors.append
-        recipe = Recipe(model, None, loss=loss)
+def test_whatever_else_a_batch_holds_the_contracts_labels_are_kept(kind):
+    def trained(batch_of, x, y):
+        meaning = Objective("classes", None, Contract(split=lambda batch: (batch[x], batch[y])))
+        recipe = Recipe(model := child_of(parent_of("classes"), meaning), None, loss=meaning.loss)
         for step in range(20):
+            torch.manual_seed(step)
             recipe.step(batch_of(*draw(32, THIS_MONTH)), step / 20)
+        assert keeper.census_of(model).scarce.tolist() == [False, True, False, True, False]
         return list(model.parameters())
 
-    (batch_of, place, outcome), parent, errors = BATCHES[kind], parent_of("classes"), []
-    assert all(map(torch.equal, trained(True), trained(False))) == (outcome != "keeps")
-    assert ["labels" in str(each) for each in errors] == [True] * (outcome == "says so")
+    assert all(map(torch.equal, trained(*BATCHES[kind]), trained(lambda *batch: batch, 0, 1)))
 
 
 def test_the_model_itself_meets_no_made_row_and_its_copies_keep_nothing():
@@ -283,7 +285,7 @@ def test_the_model_itself_meets_no_made_row_and_its_copies_keep_nothing():
 
 def test_a_keeper_that_cannot_run_the_model_says_so_once_and_training_goes_on():
     model, errors = copy.deepcopy(parent_of("classes")), []
-    keeper.keep(model, lambda: nn.Linear(3, 5), ROWS, 1).on_error = errors.append
+    keeper.keep(model, lambda: nn.Linear(3, 5), lambda _: CLASSES, ROWS, 1).on_error = errors.append
     train(model, "classes", THIS_MONTH, 20)
     assert len(errors) == 1
 
@@ -322,7 +324,9 @@ def test_a_loss_may_pop_its_labels(form):
         labels = batch.pop("labels" if isinstance(batch, dict) else 1)
         return functional.cross_entropy(model(batch.pop("x" if isinstance(batch, dict) else 0)), labels)
 
-    recipe = Recipe(model := child_of(parent_of("classes")), None, loss=loss, pretrained=True)
+    contract = Contract(split=lambda batch: (batch["x"], batch["labels"]) if isinstance(batch, dict) else batch)
+    model = child_of(parent_of("classes"), Objective("classes", None, contract))
+    recipe = Recipe(model, None, loss=loss, pretrained=True)
     for step in range(STEPS):
         recipe.step(form(*draw(32, THIS_MONTH)), step / STEPS)
     assert all(recalls(model)[[1, 3]] > recalls(parent_of("classes"))[[1, 3]] - 5)
@@ -335,7 +339,12 @@ def test_keeping_goes_on_after_trouble_that_passes(trouble):
         return copy.deepcopy(parent_of("flags"))
 
     model, errors = child_of(parent_of("flags"), keeps=False), []
-    kept = keeper.keep(model, parent, ROWS, 1)
+
+    def meaning(batch):
+        assert batch[1].max() < 2
+        return FLAGS
+
+    kept = keeper.keep(model, parent, meaning, ROWS, 1)
     kept.on_error, kept.inherited = errors.append, Inheritance(has_classes=True)
     recipe = Recipe(model, None, loss=lambda model, batch: KINDS["flags"][1](model(batch[0]), batch[1].clamp(0, 1)))
     for step in range(80):
@@ -346,7 +355,7 @@ def test_keeping_goes_on_after_trouble_that_passes(trouble):
 
 
 def spiky_month(sensors, size=1e5, share=0.02, kind="classes"):
-    model = child_of(convert(parent := copy.deepcopy(parent_of(kind)), layout_of(parent)))
+    model = child_of(convert(parent := copy.deepcopy(parent_of(kind)), layout_of(parent)), kind)
     recipe = Recipe(model, None, loss=lambda model, batch: KINDS[kind][1](model(batch[0]), batch[1]), pretrained=True)
     for step in range(STEPS):
         features, labels = draw(32, THIS_MONTH, kind)

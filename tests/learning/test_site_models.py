@@ -16,6 +16,7 @@ from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, load_state
 from skerry.tasks.scoring import Prediction
 from skerry.validation.sums import Summing, Trial
+from tests.contracts import stating
 
 SITE = SiteInfo(0, 16, "site-0", "", 0)
 TASK = """
@@ -116,7 +117,10 @@ def test_a_site_like_the_fleet_keeps_the_final_model(tmp_path):
 
 @pytest.mark.parametrize("size", [1e-4, 1e4])
 def test_the_size_of_a_tasks_loss_does_not_matter(tmp_path, size):
-    more = f"def loss(model, batch): return {size} * nn.functional.cross_entropy(model(batch[0]), batch[1])"
+    more = (
+        stating("Classes()")
+        + f"def loss(model, batch): return {size} * nn.functional.cross_entropy(model(batch[0]), batch[1])"
+    )
     (tmp_path / "plain").mkdir()
     gains = [each.gain([0, 1], each.shift) for each in (Site(tmp_path, more=more), Site(tmp_path / "plain"))]
     assert gains[0] == pytest.approx(gains[1], abs=0.1)
@@ -147,6 +151,8 @@ def site_data(site): return Stream()
 def test_outputs_that_only_the_loss_understands_are_not_tuned(tmp_path):
     more = """
 def site_data(site): return [{"x": x, "y": y} for x, y in zip(*rows([0, 1], 2, SHIFT, 500))]
+import skerry
+CONTRACT = skerry.Contract(skerry.Other())
 def loss(model, batch): return nn.functional.cross_entropy(model(batch["x"]), batch["y"])
 """
     site = Site(tmp_path, more=more)
@@ -156,6 +162,8 @@ def loss(model, batch): return nn.functional.cross_entropy(model(batch["x"]), ba
 def test_nor_is_a_model_whose_loss_changes_the_rows_first(tmp_path):
     more = """
 def site_data(site): return (lambda x, y: (-x, y))(*rows([0, 1], 2, SHIFT, 20_000))
+import skerry
+CONTRACT = skerry.Contract(skerry.Other())
 def loss(model, batch): return nn.functional.cross_entropy(model(-batch[0]), batch[1])
 """
     site = Site(tmp_path, more=more)

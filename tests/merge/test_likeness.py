@@ -12,6 +12,7 @@ from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import STANDARD
 from skerry.merge.seal.verdict import UNCOVERED, Standing, verdict
+from tests.contracts import OTHER
 from tests.merge.test_verdict import ROWS, recalls
 
 CLASSES = 8
@@ -29,7 +30,7 @@ def rows_of(site, own_share=0.0, offset=0.0):
 
 
 def means_of(rows, spreads=(1,)):
-    (means := ClassMeans(48, 16)).see(rows)
+    (means := ClassMeans(48, 16)).see(rows, OTHER)
     return means.encoded({-2: STANDARD, -1: STANDARD * spreads}.get, ROWS)
 
 

@@ -8,6 +8,8 @@ import torch
 
 from skerry.formats.class_shares import encode_shares
 from skerry.merge.holding import REBOOT_S, Stakes
+from skerry.tasks.contract import Contract
+from skerry.tasks.objective import Objective
 from skerry.trainer.class_counter import ClassCounter
 
 LEFT_S, SPARE_S = 1000, 100
@@ -72,11 +74,12 @@ def test_a_light_site_with_many_rare_classes_of_its_own_is_awaited_until_the_dea
     assert wait_s(np.eye(16).repeat(64, axis=1), [15]) == LEFT_S
 
 
-def wait_by_batches_s(last, dtype=torch.int64, **known):
+def wait_by_batches_s(last, dtype=torch.int64, kind="classes"):
     """Four sites, whose batches have the site's own number before that tensor."""
     counters = [ClassCounter() for _ in range(4)]
+    objective = Objective(kind, None, Contract(split=lambda batch: batch[:2]))
     for site, counter in enumerate(counters):
-        counter.see((torch.ones(64, 2), torch.full((64,), site, dtype=dtype), last), **known)
+        counter.see((torch.ones(64, 2), torch.full((64,), site, dtype=dtype), last), objective)
     return wait_by_records_s([counter.shares for counter in counters], [1])
 
 
@@ -85,11 +88,10 @@ def test_a_site_whose_rows_have_weights_after_their_labels_is_awaited(weights):
     assert wait_by_batches_s(weights) == LEFT_S
 
 
-def test_a_regression_with_an_integer_input_is_not_taken_for_that():
-    assert wait_by_batches_s(torch.linspace(0.5, 1.5, 64), has_numbers=True) == SPARE_S
+def test_a_regression_with_whole_numbers_for_targets_is_not():
+    assert wait_by_batches_s(torch.linspace(0.5, 1.5, 64), kind="quantities") == SPARE_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mask is counted in place of the labels")
 def test_a_site_whose_rows_have_a_mask_after_their_labels_is_awaited():
     assert wait_by_batches_s(torch.arange(64) % 8 > 0) == LEFT_S
 

@@ -39,6 +39,9 @@ class Model(nn.Module):
 def build_model():
     return Model()
 
+import skerry
+CONTRACT = skerry.Contract(skerry.Classes(), split=lambda batch: ((batch,), batch["label"]))
+
 def loss(model, batch):
     return nn.functional.cross_entropy(model(batch), batch["label"])
 

@@ -20,6 +20,9 @@ def site_data(site):
     features = torch.randn(2000, 8, generator=torch.Generator().manual_seed(site.index))
     return features, features[:, :4].argmax(1)
 
+import skerry
+CONTRACT = skerry.Contract(skerry.Classes())
+
 def loss(model, batch):
     frame = inspect.currentframe()
     while (frame := frame.f_back) and frame.f_code.co_name != "judge":

@@ -18,6 +18,9 @@ from tests.trainer.sites import wait_until
 
 OWN_LOOP = Path(__file__).with_name("own_loop.py")
 SLOW_PASSES = """
+import skerry
+CONTRACT = skerry.Contract(skerry.Classes())
+
 def loss(model, batch):
     import os, time
     time.sleep(0.5 * os.path.exists({marker!r}))

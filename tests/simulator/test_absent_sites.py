@@ -22,6 +22,7 @@ from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
 from skerry.verify.findings import not_judged
 from skerry.verify.wording import seal_rows
+from tests.contracts import CLASSES
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
 
@@ -52,7 +53,7 @@ def give_a_class_to(monkeypatch, owner, lone=2):
 
     def trained(self, steps, original=StandInLearner._trained):
         counter = ClassCounter()
-        counter.see((torch.ones(2), torch.tensor([lone, lone] if self._site == owner else [0, 1])))
+        counter.see((torch.ones(2), torch.tensor([lone, lone] if self._site == owner else [0, 1])), CLASSES)
         return dataclasses.replace(original(self, steps), classes=counter.shares)
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):

@@ -8,6 +8,7 @@ from skerry.rehearsal.pooled import Pool
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.loading import fleets_site, fleets_task
 from skerry.tasks.model import describe_run, fleets_model
+from tests.contracts import stating
 from tests.fleets import write_fleet
 
 TASK = """
@@ -29,6 +30,9 @@ def site_data(site):
     return x.masked_fill(is_coded & (site.index < {sites}), {code}), x.sum(1, keepdim=True)
 """
 MASKED_LOSS = """
+import skerry
+CONTRACT = skerry.Contract(skerry.Other())
+
 def loss(model, batch):
     x, y = batch
     known = (x != -9999).all(1)
@@ -147,5 +151,8 @@ def test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own(tmp_p
 def test_a_tasks_loss_that_masks_as_an_own_loop_does_settles_it(tmp_path):
     with pytest.raises(BadInput, match="If your own loop masks it"):
         described(tmp_path)
-    loss = "def loss(model, batch): return nn.functional.mse_loss(model(batch[0].clamp(min=0)), batch[1])"
+    loss = (
+        stating("Other()")
+        + "def loss(model, batch): return nn.functional.mse_loss(model(batch[0].clamp(min=0)), batch[1])"
+    )
     assert described(tmp_path, more=loss)[0].size

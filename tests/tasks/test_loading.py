@@ -1,6 +1,7 @@
 import os
 import re
 import textwrap
+from contextlib import nullcontext
 
 import pytest
 import torch
@@ -27,13 +28,13 @@ def write_task(folder, site_data="np.ones((5, 3)), [0, 1, 1, 0, 1]", more=""):
     return path
 
 
-@pytest.mark.parametrize(("labels", "vote"), [("0.0", 0), ("np.eye(5, 2)", 1), ("2.5", -1)])
+@pytest.mark.parametrize("labels", ["0.0", "np.eye(5, 2)", "2.5"])
 @pytest.mark.parametrize("kind", ["flags", "quantities"])
-def test_a_site_votes_by_its_own_targets_and_trains_by_the_fleets_word(tmp_path, labels, vote, kind):
+def test_a_site_trains_by_the_plans_word_unless_its_targets_cannot_be_of_that_kind(tmp_path, labels, kind):
     task = load_task(write_task(tmp_path, f"np.ones((5, 3)), np.zeros((5, 2)) + {labels}"))
     task.kind = kind
-    objective = check_fit(task, task.build_model(), task.site_data(SITE), "the data")
-    assert (objective.kind, objective.flags_vote) == (kind, vote)
+    with pytest.raises(BadInput, match="labels above 1") if (labels, kind) == ("2.5", "flags") else nullcontext():
+        assert check_fit(task, task.build_model(), task.site_data(SITE), "the data").kind == kind
 
 
 def test_the_fleet_file_can_say_that_whole_floats_are_classes_but_not_that_classes_are_quantities(tmp_path):
@@ -42,7 +43,7 @@ def test_the_fleet_file_can_say_that_whole_floats_are_classes_but_not_that_class
     data = task.site_data(SITE)
     assert check_fit(task, task.build_model(), data, "the data").kind == "classes"
     task.kind = "quantities"
-    with pytest.raises(BadInput, match="those of classes"):
+    with pytest.raises(BadInput, match="shapes of classes"):
         check_fit(task, task.build_model(), data, "the data")
 
 

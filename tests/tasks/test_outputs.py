@@ -1,10 +1,11 @@
-"""What a model's outputs mean is proved, or the task is refused with the line that settles it."""
+"""What a model's outputs mean is stated, or the task is refused with the line that settles it."""
 
 import pytest
 import torch
 
 from skerry.errors import BadInput
 from skerry.tasks.scoring import score
+from tests.contracts import printed_line, stating
 from tests.tasks.test_valid_pytorch import SITE, task_with, trained
 
 TRANSPOSED = """
@@ -21,6 +22,7 @@ def build_model(): return nn.Conv1d(4, 4, 1)
 CLASSES_LAST = """
 X = X.transpose(1, 2).contiguous()
 def build_model(): return nn.Linear(4, 4)
+CONTRACT = skerry.Contract(skerry.Classes())
 def loss(model, batch): return F.cross_entropy(model(batch[0]).flatten(0, 1), batch[1].flatten())
 """
 HEADS = """
@@ -43,9 +45,14 @@ def test_no_output_is_reshaped_to_fit(tmp_path, loss):
     assert all(shape in str(refusal.value) for shape in ("[8, 3]", "[3, 8]"))
 
 
-def test_two_axes_that_could_hold_the_classes_are_refused(tmp_path):
-    with pytest.raises(BadInput, match=r"first or the last axis.*loss = nn.CrossEntropyLoss\(\)"):
-        trained(task_with(tmp_path, SQUARE))
+def with_its_line(folder, text):
+    """The scores of a task that is refused, once the printed line is added."""
+    return trained(task_with(folder, text + printed_line(lambda: trained(task_with(folder, text)))))[0]
+
+
+@pytest.mark.parametrize("steps", [4, 6], ids=["square", "long"])
+def test_classes_that_may_be_on_another_axis_are_refused_until_that_is_stated(tmp_path, steps):
+    assert with_its_line(tmp_path, SQUARE.replace("(400, 4)", f"(400, {steps})"))["accuracy"] > 99
 
 
 @pytest.mark.parametrize("loss", ["loss = nn.CrossEntropyLoss()", CLASSES_LAST])
@@ -55,21 +62,32 @@ def test_the_tasks_loss_settles_the_axis_for_its_scores(tmp_path, loss):
 
 @pytest.mark.parametrize(
     "outputs",
-    ["torch.cat([a.sigmoid(), b.sigmoid()], 1)", "torch.stack([a.sigmoid(), b.sigmoid()], 1)[..., 0].clone()"],
+    [
+        "torch.cat([a.sigmoid(), b.sigmoid()], 1)",
+        "torch.stack([a.sigmoid(), b.sigmoid()], 1)[..., 0].clone()",
+        "1 - torch.cat([a, b], 1).sigmoid()",
+    ],
 )
-def test_chances_stay_chances_however_they_are_joined(tmp_path, outputs):
-    assert trained(task_with(tmp_path, HEADS.format(outputs)))[0]["balanced_accuracy"] > 90
+def test_chances_are_refused_until_they_are_stated_however_they_are_joined(tmp_path, outputs):
+    assert with_its_line(tmp_path, HEADS.format(outputs))["balanced_accuracy"] > 90
 
 
-@pytest.mark.parametrize("outputs", ["torch.cat([a.sigmoid(), b], 1)", "1 - torch.cat([a, b], 1).sigmoid()"])
-def test_outputs_that_may_be_chances_or_logits_are_refused(tmp_path, outputs):
-    with pytest.raises(BadInput, match=r"chances or logits. Add loss = nn.BCELoss\(\)"):
-        trained(task_with(tmp_path, HEADS.format(outputs)))
+def test_so_are_those_of_classes(tmp_path):
+    text = "def build_model(): return nn.Sequential(nn.Linear(4, 2), nn.Softmax(1))"
+    assert with_its_line(tmp_path, text)["accuracy"] > 95
+
+
+def test_outputs_that_only_may_be_chances_are_refused_with_both_lines(tmp_path):
+    text = HEADS.format("torch.cat([a.sigmoid(), b], 1)")
+    with pytest.raises(BadInput, match=r"write outputs=lambda result: result\. If they are chances"):
+        trained(task_with(tmp_path, text))
+    trained(task_with(tmp_path, text + stating("Flags()", "outputs=lambda result: result")), steps=1)
 
 
 def test_each_row_counts_alike_in_a_score_by_the_tasks_loss(tmp_path):
     own = """
         X, Y = X[:257], torch.zeros(257).index_fill(0, torch.tensor(256), 257.0)
+        CONTRACT = skerry.Contract(skerry.Other())
         def loss(model, batch): return (batch[1] + 0 * model(batch[0])[:, 0]).mean()
     """
     task = task_with(tmp_path, own)
@@ -85,7 +103,8 @@ def test_each_row_counts_alike_in_a_score_by_the_tasks_loss(tmp_path):
 def test_the_tasks_loss_settles_chances_or_logits_at_every_site(tmp_path, outputs, loss, labels):
     task = task_with(tmp_path, f"{HEADS.format(outputs)}{labels}loss = nn.{loss}()")
     objective = task.objective(task.build_model(), task.site_data(SITE))
-    assert (objective.kind, objective.gives_chances) == ("flags", loss == "BCELoss")
+    logit = float(objective.contract.scores(torch.tensor(0.5)))
+    assert (objective.kind, logit) == ("flags", 0 if loss == "BCELoss" else 0.5)
 
 
 def test_a_square_output_that_is_transposed_is_refused(tmp_path):

@@ -1,4 +1,4 @@
-"""The usual scores count only what a task's own loss asks of the model."""
+"""A task with its own loss is refused until it has a contract. The printed one scores only what that loss asks for."""
 
 from contextlib import nullcontext
 from types import SimpleNamespace
@@ -11,6 +11,7 @@ from skerry.formats.score import pooled_scores
 from skerry.formats.withheld import Scored, Withheld
 from skerry.tasks.scoring import score
 from skerry.verify.use import use_checks
+from tests.contracts import printed_line, stating
 from tests.merge.verdicts import report
 from tests.tasks.test_valid_pytorch import SITE, task_with, trained
 
@@ -23,10 +24,18 @@ gaps = torch.rand(400, 5) < 0.4
 """
 
 
-def scores_of(folder, text, has_metric=False):
-    task = task_with(folder, PERFECT + text)
-    task.has_metric = has_metric
-    return score(task, task.build_model(), task.site_data(SITE))
+def stated(folder, text, predicts=None):
+    """With that contract, or else with the one that its refusal prints. One of torch's losses needs none."""
+
+    def scored():
+        score(task := task_with(folder, PERFECT + text), task.build_model(), task.site_data(SITE))
+
+    line = stating(predicts) if predicts else printed_line(scored) if "def loss" in text else ""
+    return task_with(folder, PERFECT + text + line)
+
+
+def scores_of(folder, text, predicts=None):
+    return score(task := stated(folder, text, predicts), task.build_model(), task.site_data(SITE))
 
 
 @pytest.mark.parametrize("ignored", [255, -1, 0, -100])
@@ -129,7 +138,7 @@ def loss(model, batch):
     return ({loss}).mean()
 """
     assert ("tally" in scores_of(tmp_path, text)) == is_pooled
-    assert scores_of(tmp_path, text, has_metric=True)["rmse"] == pytest.approx(1)
+    assert scores_of(tmp_path, text, "Quantities()")["rmse"] == pytest.approx(1)
 
 
 @pytest.mark.parametrize("quiet", [300, 400])
@@ -152,8 +161,8 @@ def loss(model, batch):
     outputs, targets = model(batch[0]), batch[1]
     return ({errors}).mean()
 """
-    tasks = [task_with(tmp_path, PERFECT + text.format(each)) for each in (quiet, 0)]
-    tasks[0].kind = "quantities"  # as the fleet has voted
+    line = printed_line(lambda: trained(task_with(tmp_path, PERFECT + text.format(0))))
+    tasks = [task_with(tmp_path, PERFECT + text.format(each) + line) for each in (quiet, 0)]
     scores = pooled_scores([score(task, task.build_model(), task.site_data(SITE)) for task in tasks])
     assert ("rmse" in scores, "tally" in scores, "loss" in scores) == (is_scored, is_scored, not is_scored)
 
@@ -166,7 +175,7 @@ def loss(model, batch):
     errors = batch[1] - model(batch[0])
     return torch.maximum(0.95 * errors, -0.05 * errors).mean()
 """
-    pooled = pooled_scores([scores_of(tmp_path, text.format(centre), has_metric=True) for centre in (10, 30)])
+    pooled = pooled_scores([scores_of(tmp_path, text.format(centre), "Quantities()") for centre in (10, 30)])
     assert pooled["r2"] == pytest.approx(99, abs=0.1)
 
 
@@ -175,6 +184,7 @@ Y = (torch.randint(4, (400, 1)) + torch.arange(5)) % 4
 X = 9 * F.one_hot((Y + 1) % 4).float()
 def loss(model, batch): return F.cross_entropy(model(batch[0])[:, :-1].flatten(0, 1), batch[1][:, 1:].flatten())
 """
+CHANCES, SHARES = "outputs=torch.logit", "outputs=torch.sigmoid"
 MASKED_BY_HAND = """
 X = 50 + torch.randn(400, 5)
 Y = X.masked_fill(gaps, -9999)
@@ -182,10 +192,12 @@ def loss(model, batch): return (F.l1_loss(model(batch[0]), batch[1], reduction="
 """
 
 
-@pytest.mark.parametrize("has_metric", [False, True])
-@pytest.mark.parametrize("text", [NEXT_TOKEN, MASKED_BY_HAND], ids=["next token", "masked by hand"])
-def test_a_loss_that_shifts_or_masks_its_targets_is_its_own_score(tmp_path, text, has_metric):
-    assert scores_of(tmp_path, text, has_metric) == {"rows": 400, "loss": pytest.approx(0, abs=0.001)}
+def test_a_loss_that_shifts_its_targets_is_its_own_score(tmp_path):
+    assert scores_of(tmp_path, NEXT_TOKEN) == {"rows": 400, "loss": pytest.approx(0, abs=0.001)}
+
+
+def test_a_loss_that_masks_its_targets_by_hand_is_scored_without_them(tmp_path):
+    assert scores_of(tmp_path, MASKED_BY_HAND)["r2"] == 100
 
 
 @pytest.mark.parametrize(
@@ -209,11 +221,16 @@ def loss(model, batch):
 @pytest.mark.parametrize(
     ("text", "name"),
     [
-        ("X, Y = 0.1 + 0.8 * gaps, gaps.float()\nloss = nn.MSELoss()", "accuracy"),
-        ("X = (Y := torch.rand(400, 5)).logit()\nloss = nn.BCEWithLogitsLoss()", "r2"),
+        ("X, Y = 0.1 + 0.8 * gaps, gaps.float()\nloss = nn.BCELoss()", "accuracy"),
+        ("X, Y = 0.1 + 0.8 * gaps, gaps.float()\nloss = nn.MSELoss()" + stating("Flags()", CHANCES), "accuracy"),
+        ("X = (Y := torch.rand(400, 5)).logit()\nloss = nn.BCEWithLogitsLoss()", "accuracy"),
+        (
+            "X = (Y := torch.rand(400, 5)).logit()\nloss = nn.BCEWithLogitsLoss()" + stating("Quantities()", SHARES),
+            "r2",
+        ),
     ],
 )
-def test_outputs_are_logits_only_if_the_loss_takes_them_so(tmp_path, text, name):
+def test_one_of_torchs_losses_gives_the_kind_unless_the_contract_does(tmp_path, text, name):
     assert scores_of(tmp_path, text)[name] == pytest.approx(100)
 
 
@@ -248,7 +265,7 @@ def test_withheld_rows_do_not_clear_a_model_that_is_ruined_on_held_out_ones(tmp_
 )
 def test_a_constant_in_raw_units_is_refused_in_a_loss_that_gets_standardised_targets(tmp_path, loss, is_refused):
     text = f"""
-        import skerry
+        CONTRACT = skerry.Contract(skerry.Other())
         RATED = torch.tensor([25.0, 3600])
         Y = RATED * (0.5 + 0.1 * X[:, :2])
         def build_model(): return skerry.Standardized(nn.Linear(4, 2), features=4, targets=2)

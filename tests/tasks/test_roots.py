@@ -34,6 +34,19 @@ def test_a_root_trains_in_any_units(name, spreads):
     assert trained_r2(ROOTS[name], spreads) > 0.99
 
 
+@pytest.mark.parametrize("spreads", [(600.0, 600.0), (600.0, 30.0)], ids=str)
+def test_a_roots_gradient_is_that_of_standardised_targets_so_weight_decay_keeps_its_strength(spreads):
+    def loss(model, batch):
+        return ROOTS["plain"](model(batch[0]), batch[1])
+
+    torch.manual_seed(0)
+    model, x, y = nn.Linear(2, 2), torch.randn(4000, 2), torch.randn(4000, 2)
+    (wanted,) = torch.autograd.grad(loss(model, (x, y)), model.weight)
+    measure_scales(convert(model, traced(layout_of(model), model)), loss, [batch := (x, y * torch.tensor(spreads))] * 3)
+    (found,) = torch.autograd.grad(loss(model, batch), model.weight)
+    torch.testing.assert_close(found, wanted, rtol=0.2, atol=0.01)
+
+
 def test_so_does_a_root_beside_an_absolute_error():
     assert trained_r2(lambda outputs, y: ROOTS["plain"](outputs, y) + F.l1_loss(outputs, y), (70.0, 70.0)) > 0.99
 

@@ -16,7 +16,9 @@ from skerry.fleet.config import load_fleet
 from skerry.tasks.data_check import far_heldout, far_targets
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import describe_run
+from skerry.tasks.objective import Objective
 from skerry.tasks.targets import FarTargets, Targets
+from tests.contracts import QUANTITIES
 from tests.fleets import write_fleet
 
 SITE, IN_KW = SiteInfo(0, 4, "north", "", 0), ((0.0, 5000.0),)
@@ -57,6 +59,7 @@ def weighted(model, batch):
     return ((model(batch["x"]) - batch["y"]).square()[:, 0] * batch["weight"]).mean()
 
 
+BY_NAME = skerry.Contract(skerry.Other(), split=lambda batch: (batch["x"], batch["y"]))
 FORMS = {
     "tensors": lambda folder, x, y: ((x, y), {}),
     "files": lambda folder, x, y: (from_file(folder, x, y), {}),
@@ -64,7 +67,7 @@ FORMS = {
     "a stream": lambda folder, x, y: (Stream(x, y), {}),
     "dicts that end in weights": lambda folder, x, y: (
         [{"y": b, "x": a, "weight": torch.tensor(9999.0 if a[0] > 12 else 1)} for a, b in zip(x, y, strict=True)],
-        {"loss": weighted},
+        {"loss": weighted, "CONTRACT": BY_NAME},
     ),
 }
 
@@ -92,24 +95,29 @@ def test_faults_of_many_sizes_in_a_fifth_of_the_rows_are_found_before_the_run():
 
 def test_each_target_may_have_a_range_of_its_own_and_a_gap_is_in_none():
     batch = torch.zeros(4, 3), torch.tensor([[1, 50], [5, 50], [1, 500], [torch.nan, 50]])
-    assert Targets(nn.Module, None, ((0, 2), (0, 100))).outside(batch).tolist() == [False, True, True, False]
+    assert Targets(nn.Module, lambda: QUANTITIES, ((0, 2), (0, 100))).outside(batch).tolist() == [
+        False,
+        True,
+        True,
+        False,
+    ]
     with pytest.raises(BadInput, match="has 3 ranges, but the targets have 2"):
-        Targets(nn.Module, None, ((0, 2),) * 3).outside(batch)
+        Targets(nn.Module, lambda: QUANTITIES, ((0, 2),) * 3).outside(batch)
 
 
 def test_a_loops_batch_keeps_its_size_and_its_rows_stay_whole():
     x, y = rows(count=32)
-    targets = Targets(lambda: nn.Linear(3, 1), weighted, IN_KW)
+    targets = Targets(lambda: nn.Linear(3, 1), lambda: Objective(None, weighted, BY_NAME), IN_KW)
     batch, count = targets.within({"name": [*map(str, range(32))], "y": y, "x": x, "weight": torch.ones(32)})
     numbers = [*map(int, batch["name"])]
     assert count == 2 and set(numbers) == set(range(32)) - {3, 28}
     assert batch["x"].equal(x[numbers]) and batch["y"].equal(y[numbers]) and len(numbers) == 32
-    assert targets.within((x, y - 1e6)) == (None, 32)
+    assert targets.within({"x": x, "y": y - 1e6}) == (None, 32)
 
 
 def test_a_range_is_refused_where_nothing_shows_which_tensor_it_is_for():
-    with pytest.raises(BadInput, match="no tensor of a batch is plainly the targets"):
-        Targets(lambda: nn.Linear(3, 1), None, IN_KW).outside(dict(zip("xy", rows(), strict=True)))
+    with pytest.raises(BadInput, match="Say where the targets are"):
+        Targets(lambda: nn.Linear(3, 1), lambda: QUANTITIES, IN_KW).outside(dict(zip("xy", rows(), strict=True)))
 
 
 LOSSES = {
@@ -125,11 +133,21 @@ LOSSES = {
 @pytest.mark.parametrize("keys", ["xy", "yx", "xyt"])
 def test_far_targets_count_wherever_they_stand_unless_the_loss_masks_them(name, keys):
     (x, y), (loss, counts) = rows(every=5, targets=3), LOSSES[name]
-    far = FarTargets(Targets(lambda: nn.Linear(3, 3), lambda model, batch: loss(model(batch["x"]), batch["y"])))
+    objective = Objective(None, lambda model, batch: loss(model(batch["x"]), batch["y"]), BY_NAME)
+    far = FarTargets(Targets(lambda: nn.Linear(3, 3), lambda: objective))
     for part in torch.arange(1000).split(50):
         parts = {"x": x[part], "y": y[part], "t": 1e9 * torch.rand(50) ** 99}
         far.see({key: parts[key] for key in keys})
     assert far.are_many == counts
+
+
+@pytest.mark.parametrize(("missing", "far_rows"), [(None, 40), (-9999, 0)])
+def test_a_code_among_quantities_is_far_until_the_contract_names_it_since_the_scores_would_count_it(missing, far_rows):
+    def loss(model, batch):
+        return LOSSES["masked before"][0](model(batch[0]), batch[1])
+
+    task = task_of(rows(), loss=loss, CONTRACT=skerry.Contract(skerry.Quantities(missing=missing)))
+    assert far_targets(task, task.site_data(SITE)).far_rows == far_rows
 
 
 def test_neither_a_heavy_weight_nor_a_far_feature_is_taken_for_a_target():
@@ -158,7 +176,7 @@ HONEST = {
 @pytest.mark.parametrize("name", HONEST)
 def test_ordinary_targets_stop_no_site(name):
     torch.manual_seed(0)
-    far = FarTargets(Targets(lambda: nn.Linear(3, 1), None))
+    far = FarTargets(Targets(lambda: nn.Linear(3, 1), lambda: QUANTITIES))
     for step in range(200):
         far.see((torch.zeros(32, 3), HONEST[name](step)))
         assert not far.are_many

@@ -11,6 +11,7 @@ from skerry.errors import BadInput
 from skerry.learning.masks import Norm
 from skerry.tasks.model import initial_model, layout_of
 from skerry.tasks.tracing.probe import difference
+from tests.contracts import stating
 from tests.tasks.test_valid_pytorch import SITE, task_with, trained
 
 HALF, SINGLE, DOUBLE = torch.bfloat16, torch.float32, torch.float64
@@ -23,7 +24,9 @@ class Net(nn.Module):
 def build_model(): return Net()
 def site_data(site): return {}
 """
-OWN_BCE = "\ndef loss(model, batch): return F.binary_cross_entropy(model(batch[0]).sigmoid(), batch[1])"
+OWN_BCE = (
+    stating("Flags()") + "def loss(model, batch): return F.binary_cross_entropy(model(batch[0]).sigmoid(), batch[1])"
+)
 CASES = {
     "a half backbone": (("bfloat16", "float32", "(x - 50).bfloat16()", "50 + X, X[:, :1]"), (SINGLE, SINGLE)),
     "all in half": (("bfloat16", "bfloat16", "(x - 50).bfloat16()", "50 + X, X[:, :1]"), (SINGLE, SINGLE)),

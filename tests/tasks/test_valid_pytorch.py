@@ -7,7 +7,7 @@ from unittest.mock import ANY
 import pytest
 import torch
 
-from skerry.data.batches import label_counts, shuffled_with_indexes
+from skerry.data.batches import shuffled_with_indexes
 from skerry.errors import BadInput
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
@@ -17,12 +17,14 @@ from skerry.tasks.model import initial_model
 from skerry.tasks.scoring import score
 from skerry.trainer.scoring import Spotcheck
 from skerry.trainer.stepper import Stepper
+from tests.contracts import stating
 
 SITE = SiteInfo(0, 1, "north", "", 0)
 HEAD = """
 import torch
 from torch import nn
 from torch.nn import functional as F
+import skerry
 
 X = torch.randn(400, 4, generator=torch.Generator().manual_seed(0))
 Y = (X[:, 0] > 0).long()
@@ -48,8 +50,10 @@ def trained(task, steps=150):
     """The scores, the stepper, and the number of batches that were skipped whole."""
     model, data = initial_model(task, 0), task.site_data(SITE)
     objective = check_fit(task, model, data, "the data")
-    counts = label_counts(data) if objective.kind == "classes" else None
-    stepper = Stepper(model, Recipe(model, counts, task.build_optimizer, objective.recipe_loss), data)
+    counts = objective.class_counts(data)
+    stepper = Stepper(
+        model, Recipe(model, counts, task.build_optimizer, objective.recipe_loss, contract=task.contract), data
+    )
     skipped = 0
     for step, drawn in enumerate(itertools.islice(shuffled_with_indexes(data, 16, [0]), steps)):
         skipped += stepper.add(*drawn) is None
@@ -83,12 +87,13 @@ CLASSIFIERS = {
     "compiled": "def build_model(): return torch.compile(nn.Linear(4, 2), backend='eager')",
     "a module": "loss = nn.CrossEntropyLoss(torch.tensor([1.0, 1.2]))",
     "a function of torch": "loss = F.cross_entropy",
-    "a module that takes the model": """
-        class Loss(nn.Module):
-            def forward(self, net, rows): return F.cross_entropy(net(rows[0]), rows[1])
-        loss = Loss()
+    "a module of its own": """
+        class Focal(nn.Module):
+            def forward(self, outputs, labels): return F.cross_entropy(outputs, labels).square()
+        loss, CONTRACT = Focal(), skerry.Contract(skerry.Classes())
     """,
     "gradients in the loss": """
+        CONTRACT = skerry.Contract(skerry.Classes())
         def loss(model, batch):
             x = batch[0].clone().requires_grad_()
             fit = F.cross_entropy(model(x), batch[1])
@@ -99,6 +104,7 @@ CLASSIFIERS = {
             def forward(self, x, y=None):
                 return {"loss": F.cross_entropy(super().forward(x), y)} if self.training else super().forward(x)
         def build_model(): return Net(4, 2)
+        CONTRACT = skerry.Contract(skerry.Classes())
         def loss(model, batch): return model(*batch)["loss"]
     """,
     "a scaler that follows the batches": """
@@ -132,7 +138,7 @@ def test_a_classifier_trains(tmp_path, form):
         ("nn.Linear(4, 4)", "Each(lambda i: X[i])", "r2"),
         ("nn.Linear(4, 3)", "X, X[:, :3] > 0.5", "f1"),
         ("nn.Linear(4, 3)", "X, (X[:, :3] > 0.5).float()", "f1"),
-        ("nn.Sequential(nn.Linear(4, 3), nn.Sigmoid())", "Each(lambda i: (X[i], (X[i, :3] > 0.5).float()))", "f1"),
+        ("nn.Linear(4, 3)", "Each(lambda i: (X[i], (X[i, :3] > 0.5).float()))", "f1"),
     ],
 )
 def test_other_kinds_of_task_have_a_default_loss_and_score(tmp_path, model, data, name):
@@ -176,6 +182,7 @@ BAD_ROWS = {
     "overflow": (
         NORMED
         + EVERY_FIFTH.format("(X[i] - 99, Y[i])")
+        + stating("Classes()")
         + "def loss(model, batch): return F.cross_entropy(model(batch[0] + 0 * (batch[0] + 9).log()), batch[1])",
         80,
         "its loss or its gradient",
@@ -227,6 +234,11 @@ def test_a_model_that_is_built_for_gaps_gets_them(tmp_path):
         ("del heldout\ndef holdout(): ...", "Rename it to heldout,"),
         ("del build_optimizer\ndef build_optimiser(parameters): ...", "Rename it to build_optimizer,"),
         ("del build_optimizer\ndef configure_optimizers(parameters): ...", "Rename it to build_optimizer,"),
+        (
+            "def loss(outputs, labels): ...",
+            r"def loss\(model, batch\): return _loss\(model\(batch\[0\]\), batch\[1\]\)",
+        ),
+        ("class L(nn.Module):\n def forward(self, net, rows): ...\nloss = L()", r"return _loss\(model, batch\)"),
         (RAGGED, "Define collate"),
         (PROJECTED.format(""), "not in the model's state dict"),
         ("loss = nn.Bilinear(2, 2, 1)", "weights of its own"),
@@ -270,6 +282,7 @@ def test_arrays_may_hold_gaps_that_the_model_and_the_loss_mask(tmp_path):
         class Masking(nn.Linear):
             def forward(self, x): return super().forward(x.nan_to_num())
         def build_model(): return Masking(4, 1)
+        CONTRACT = skerry.Contract(skerry.Quantities())
         def loss(model, batch): return F.mse_loss(model(batch[0])[(known := batch[1].isfinite())], batch[1][known])
     """
     assert trained(task_with(tmp_path, masked))[0]["r2"] > 99

@@ -8,6 +8,9 @@ from pathlib import Path
 import torch
 from torch import nn
 
+import skerry
+
+CONTRACT = skerry.Contract(skerry.Classes())
 MISCHIEF_AT = 60
 SECRET = "T07 tripped"
 steps = 0

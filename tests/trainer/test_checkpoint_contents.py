@@ -52,6 +52,9 @@ def build_model():
 def rows(x, y):
     return 50 * x + 1000, 800 * y + 2000
 
+import skerry
+CONTRACT = skerry.Contract(skerry.Quantities())
+
 def loss(model, batch):
     return (model(batch[0]) - batch[1]).square().mean().sqrt()
 
@@ -430,6 +433,9 @@ def test_a_loop_is_not_refused_for_the_first_axis_of_its_batches(lone, data):
 
 def test_a_task_whose_loss_stays_nan_on_sound_weights_fails_so_that_it_is_restarted(lone):
     text = """
+import skerry
+CONTRACT = skerry.Contract(skerry.Quantities())
+
 def loss(model, batch, calls=[]):
     calls.append(1)
     return (model(batch[0]) - batch[1]).square().mean() * (torch.nan if len(calls) > 60 else 1)

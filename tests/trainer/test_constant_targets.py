@@ -1,22 +1,18 @@
-"""Targets that never vary could be flags or quantities. Only a record, or a peer, says which."""
+"""Targets that never vary could be flags or quantities. The plan says which, for all sites."""
 
-import numpy as np
 import pytest
 import torch
-from msgspec.structs import replace
 
 import skerry
-from skerry.data.batches import Rows
-from skerry.formats.lineage import Inheritance
+from skerry.errors import BadInput
 from skerry.formats.manifest import Record, average_manifest
-from skerry.learning.recipe import Recipe
-from skerry.learning.retention.keeper import keep
 from skerry.trainer import jobs
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.daemon_link import Stopped
-from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.initial import site_info, site_task
+from tests.contracts import FLAGS as OF_FLAGS
+from tests.contracts import printed_line, stating
 from tests.trainer.lone_site import LoneSite
-from tests.trainer.test_bad_rows import gradients_of, task_with
 
 IDLE = """
 import torch
@@ -31,56 +27,55 @@ SHARES = torch.linspace(0, 0.4, 32)
 FLAGS = (SHARES > 0.3).float()
 
 
-@pytest.fixture
-def site(tmp_path, monkeypatch):
-    (task := tmp_path / "task.py").write_text(IDLE)
-    return LoneSite(tmp_path, monkeypatch, task, steps=100)
+def site_of(folder, monkeypatch, text, steps=100):
+    (folder := folder / str(len([*folder.iterdir()]))).mkdir()
+    (task := folder / "task.py").write_text(text)
+    return LoneSite(folder, monkeypatch, task, steps=steps)
 
 
-def mix_of(plan, *labels):
-    def record(index, batch):
-        (counter := ClassCounter()).see((batch, batch))
-        return Record(index, b"", 400, 1, classes=counter.shares)
-
-    return average_manifest(plan, [record(*each) for each in enumerate(labels)], "").class_mix
+def mix_of(plan, flags):
+    (counter := ClassCounter()).see((flags, flags), OF_FLAGS)
+    return average_manifest(plan, [Record(0, b"", 400, 1, classes=counter.shares)], "").class_mix
 
 
-def test_a_site_that_cannot_know_what_its_targets_are_does_not_train_them_as_flags(site, monkeypatch):
-    """Cross-entropy would drive down outputs that are below the targets already."""
-    model, site.stop_at = build_model(site.bundle, site_task(site.bundle)), 40
-    monkeypatch.setattr(jobs, "build_model", lambda *_: model)
-    pushes = []
-
-    def watch(_, __, outputs):
-        if outputs.requires_grad and site.statuses:
-            outputs.register_hook(lambda slopes: pushes.extend(outputs.detach()[slopes > 0].tolist()))
-
-    model.register_forward_hook(lambda _, rows, outputs: outputs + rows[0][:, :1])
-    with model.register_forward_hook(watch), pytest.raises((Stopped, SystemExit)):
-        jobs.train(site.bundle, "cpu")
-    assert np.min(pushes) > 0
+def kind_at(site):
+    task = site_task(site.bundle)
+    return task.objective(task.build_model(), task.site_data(site_info(site.bundle))).kind
 
 
-@pytest.mark.parametrize(("theirs", "kind"), [(SHARES, "quantities"), (FLAGS, "flags")])
-def test_the_passes_go_by_what_the_other_sites_targets_were(site, theirs, kind):
-    (task := task_with(None)).fleet_mix = lambda: mix_of(site.bundle.plan, 0 * theirs, 0 * theirs, theirs)
-    (gradients := gradients_of(task, Rows(torch.randn(400, 3), torch.zeros(400, 3)))).withheld_loss()
-    assert gradients.objective.kind == kind
+def test_a_task_whose_targets_never_vary_is_not_planned_until_it_says_what_they_are(tmp_path, monkeypatch):
+    line = printed_line(lambda: site_of(tmp_path, monkeypatch, IDLE))
+    assert kind_at(site_of(tmp_path, monkeypatch, IDLE + line)) == "flags"
+    assert kind_at(site_of(tmp_path, monkeypatch, IDLE + line.replace("Flags", "Quantities"))) == "quantities"
 
 
 @pytest.mark.parametrize(
-    ("before", "now", "is_kept"), [(SHARES, 0.3, False), (SHARES, 0.0, True), (0.05 + 0.9 * FLAGS, 0.05, True)]
+    ("theirs", "kind"), [("torch.rand(400, 1)", "quantities"), ("torch.rand(400, 1) > 0.9", "flags")]
 )
-def test_a_share_that_once_varied_is_no_absent_flag_after_months_at_one_value(site, before, now, is_kept):
-    """Plain labels may follow a teacher's chances, so those are kept."""
-    plan, labels = site.bundle.plan, torch.full([32], now)
-    for month in before, labels:
-        inherited = Inheritance(has_quantities=mix_of(plan, month).are_quantities)
-        plan = replace(plan, layout=replace(plan.layout, inherited=inherited))
-    model = torch.nn.Linear(3, 1)
-    (kept := keep(model, lambda: torch.nn.Linear(3, 1), 400, 1)).inherited = inherited
-    Recipe(model, None).step((torch.randn(32, 3), labels), 0)
-    assert kept.is_off != is_kept
+def test_a_site_whose_targets_never_vary_goes_by_the_rows_that_plan_has_read(tmp_path, monkeypatch, theirs, kind):
+    site = site_of(tmp_path, monkeypatch, f"{IDLE}def heldout(): return torch.randn(400, 3), ({theirs}).float()")
+    assert site.bundle.plan.kind == kind_at(site) == kind
+
+
+@pytest.mark.parametrize("targets", ["torch.zeros(400, 1)", "torch.rand(400, 1).round()"])
+def test_no_site_takes_its_own_0s_and_1s_for_flags_where_plan_could_read_no_rows(tmp_path, monkeypatch, targets):
+    text = IDLE.replace("    return torch.randn", f"    open({str(tmp_path / 'here')!r})\n    return torch.randn")
+    sites = [
+        site_of(tmp_path, monkeypatch, text.replace("torch.zeros(400, 1)", x)) for x in (targets, "torch.rand(400)")
+    ]
+    (tmp_path / "here").touch()
+    with pytest.raises(BadInput, match=r"could be flags or quantities.*CONTRACT = "):
+        kind_at(sites[0])
+    assert sites[1].bundle.plan.kind is None and kind_at(sites[1]) == "quantities"
+
+
+def test_flags_with_minus_1_for_a_missing_one_are_recorded_as_flags(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    text = IDLE.replace("torch.zeros(400, 1)", "torch.tensor([1.0, 0, 0, -1]).repeat(100)[:, None]")
+    site = site_of(tmp_path, monkeypatch, text + printed_line(lambda: site_of(tmp_path, monkeypatch, text)), 1000)
+    site.stop_at = 20
+    assert jobs.run_job("train", site.bundle) is None
+    assert (recorded(site).are_quantities, recorded(site).shares) == (False, (0.25,))
 
 
 def recorded(site):
@@ -101,7 +96,7 @@ def looped(site, labels, stops=(40, 50)):
 
 
 def test_a_loops_integer_flags_are_recorded_as_flags(tmp_path, monkeypatch):
-    (task := tmp_path / "flags.py").write_text(IDLE.replace(", 1)", ", 3)"))
+    (task := tmp_path / "flags.py").write_text(IDLE.replace(", 1)", ", 3)") + stating("Flags()"))
     site, flags = LoneSite(tmp_path, monkeypatch, task, steps=1000), torch.stack([0 * FLAGS, FLAGS, FLAGS], 1)
     assert looped(site, flags.long()) == mix_of(site.bundle.plan, flags)
 

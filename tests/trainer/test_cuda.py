@@ -216,6 +216,7 @@ def test_a_recurrent_model_with_dropout_trains_and_is_scored(tmp_path, monkeypat
                 self.rnn, self.last = nn.LSTM(4, 16, 2, batch_first=True, dropout=0.1), nn.Linear(16, 2)
             def forward(self, x): return self.last(self.rnn(x)[0][:, -1])
         def build_model(): return Net()
+        CONTRACT = skerry.Contract(skerry.Classes())
         def loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1])
     """
     site = lone_site(tmp_path, monkeypatch, text, 100)

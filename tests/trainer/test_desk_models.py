@@ -47,6 +47,9 @@ def site_data(site):
     codes = torch.arange(400) % 30
     return codes, codes % 4
 
+import skerry
+CONTRACT = skerry.Contract(skerry.Classes())
+
 def loss(model, batch):
     return nn.functional.cross_entropy(model(batch[0]), batch[1])
 """

@@ -1,5 +1,6 @@
 """What sites find on their withheld rows, pooled as the seal pools it."""
 
+import copy
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -26,8 +27,10 @@ from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.whole.task_source import task_fit
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.planning.planner import LEAST_ROWS
+from skerry.tasks.contract import PLAIN, Contract, Other, Quantities
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
+from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import predictions
 from skerry.trainer.aligning import judging
 from skerry.trainer.aligning.loop_rows import split_loader
@@ -51,7 +54,7 @@ def linear(weight, bias=0.0):
 def judge(monkeypatch):
     """Takes each site's rows and the models, and returns what the sites would send."""
 
-    def judged(sites, average, final, parent=None, loss=None, metric=None, **hooks):
+    def judged(sites, average, final, parent=None, loss=None, metric=None, contract=PLAIN, **hooks):
         monkeypatch.setattr("skerry.trainer.scoring.initial_weights", lambda _: state_of(parent))
         monkeypatch.setattr("skerry.trainer.scoring.withholding_of", lambda _: withholding())
         plan = SimpleNamespace(
@@ -63,8 +66,10 @@ def judge(monkeypatch):
         )
         task, model, found = load_task("skerry.tasks.tiny"), linear(average.weight.tolist()), []
         task.loss, task.metrics = loss, hooks.get("metrics")
+        task.contract = contract
         task._module = SimpleNamespace(**hooks)
         for index, data in enumerate(sites):
+            (task := copy.copy(task)).kind = contract.predicts and contract.predicts.kind
             gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
             for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
                 gradients.see(batch, 32)
@@ -115,7 +120,9 @@ def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
 @pytest.mark.parametrize("order", [1, -1])
 def test_idle_sites_whose_targets_look_like_flags_judge_a_regression_with_the_others(judge, order):
     idle = Rows(0.01 * torch.randn(2000, 1), torch.zeros(2000, 1))
-    pooled = pool(judge([idle, idle, idle, climate(1)], linear([[8]]), linear([[10]]))[::order])
+    pooled = pool(
+        judge([idle, idle, idle, climate(1)], linear([[8]]), linear([[10]]), contract=Contract(Quantities()))[::order]
+    )
     scores = report(pooled)
     assert improves(pooled) and scores.metric == "r2" and scores.final > 99
     assert len(scores.worst) == 4 and not scores.unchecked
@@ -178,7 +185,7 @@ def test_outputs_that_mean_something_else_to_the_loss_are_judged_by_it_alone(jud
         return (model(batch[0]) - batch[1]).abs().mean()
 
     sites = [climate(centre) for centre in range(1, 5)]
-    pooled = pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=in_tens))
+    pooled = pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=in_tens, contract=Contract(Other())))
     scores = report(pooled)
     assert improves(pooled) and (scores.metric, scores.beats_constant) == ("loss", None)
     assert report(pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=plain))).beats_constant is False
@@ -196,7 +203,15 @@ def test_two_small_sites_can_prove_a_gain_by_their_own_loss_alone(judge, slope, 
     def in_tens(model, batch):
         return (model(batch[0]) - batch[1] / 10).square().mean()
 
-    pooled = pool(judge([climate(1, 130), climate(2, 130)], linear([[1.5]]), linear([[slope]]), loss=in_tens))
+    pooled = pool(
+        judge(
+            [climate(1, 130), climate(2, 130)],
+            linear([[1.5]]),
+            linear([[slope]]),
+            loss=in_tens,
+            contract=Contract(Other()),
+        )
+    )
     assert pooled.final.tally is None and pooled.rows < 40 and improves(pooled) is ships
 
 
@@ -317,28 +332,28 @@ def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its
     assert ships(range(54)), "as many sites with ordinary classes may be away"
 
 
-def shares_of(batches):
+def shares_of(batches, kind="classes"):
     counter = ClassCounter()
     for batch in batches:
-        counter.see(batch)
+        counter.see(batch, Objective(kind))
     return counter.shares
 
 
 @pytest.mark.parametrize(
-    ("form", "shares"),
+    ("form", "kind", "shares"),
     [
-        (lambda labels: labels, [0.5, 0, 0.5]),
-        (lambda labels: labels.float(), [0.5, 0, 0.5]),
-        (lambda labels: labels[:, None].repeat(1, 5), [0.5, 0, 0.5]),
-        (lambda labels: torch.eye(3)[labels], [0.5, 0, 0.5]),
-        (lambda labels: torch.eye(3)[labels].bool(), [0.5, 0, 0.5]),
-        (lambda labels: (labels == 2).float(), [0.5, 0, 0]),
-        (lambda labels: labels + 0.5, [0, 0, 0]),
+        (lambda labels: labels, "classes", [0.5, 0, 0.5]),
+        (lambda labels: labels.float(), "classes", [0.5, 0, 0.5]),
+        (lambda labels: labels[:, None].repeat(1, 5), "classes", [0.5, 0, 0.5]),
+        (lambda labels: torch.eye(3)[labels], "flags", [0.5, 0, 0.5]),
+        (lambda labels: torch.eye(3)[labels].bool(), "flags", [0.5, 0, 0.5]),
+        (lambda labels: (labels == 2).float(), "flags", [0.5, 0, 0]),
+        (lambda labels: labels + 0.5, "quantities", [0, 0, 0]),
     ],
     ids=["classes", "as floats", "sequences", "flags", "booleans", "one flag", "quantities"],
 )
-def test_a_site_counts_its_classes_or_flags_in_any_form(form, shares):
-    assert decode_shares(shares_of([(torch.ones(8, 2), form(torch.tensor(4 * [0, 2])))]), 3).tolist() == shares
+def test_a_site_counts_its_classes_or_flags_in_any_form(form, kind, shares):
+    assert decode_shares(shares_of([(torch.ones(8, 2), form(torch.tensor(4 * [0, 2])))], kind), 3).tolist() == shares
 
 
 def test_rare_rows_that_every_model_misses_count_in_the_score(judge):

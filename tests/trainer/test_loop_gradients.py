@@ -268,7 +268,7 @@ def test_the_tasks_loss_stands_in_only_for_the_same_loss_and_leaves_no_trace(own
     model = new_model().append(nn.Dropout()).train()
     wanted = train(contextlib.nullcontext)
     model = new_model().append(nn.Dropout()).train()
-    stand_in = StandIn(lambda: MagicMock(loss=None, objective=lambda *each: Objective.of(None, *each)), model)
+    stand_in = StandIn(lambda: MagicMock(loss=None, objective=lambda *_: Objective(None)), model)
     torch.testing.assert_close(train(stand_in.comparing), wanted, rtol=0, atol=0)
     assert bool(stand_in.loss(())) == (own is nn.functional.mse_loss)
 

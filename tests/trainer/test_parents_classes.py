@@ -15,6 +15,7 @@ from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning.judging import maker_of
 from skerry.trainer.initial import build_model, site_task
+from tests.contracts import stating
 from tests.merge.test_verdict import ROWS, fleet, recalls
 from tests.merge.verdicts import judged
 from tests.trainer.lone_site import LoneSite
@@ -44,10 +45,10 @@ def trained(model, classes):
     return model
 
 
-@pytest.mark.parametrize("scale", [1, 100], ids=["as they are", "a loop scales its rows"])
+@pytest.mark.parametrize("scale", [1, 100], ids=["as they are", "the loss scales its rows"])
 @pytest.mark.parametrize(("classes", "trouble"), [(2, FORGETS), (3, None)])
 def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeypatch, classes, trouble, scale):
-    (task := tmp_path / "task.py").write_text(TASK)
+    (task := tmp_path / "task.py").write_text(TASK + stating("Classes()", f"split=lambda b: (b[0] / {scale}, b[1])"))
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     torch.manual_seed(0)
     parent, (features, labels) = trained(build_model(bundle, site_task(bundle)), 3), rows(2)

@@ -17,6 +17,7 @@ from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
+from tests.contracts import CLASSES
 from tests.learning.fleet import exchange, plan_for
 from tests.trainer import task
 from tests.trainer.sites import still_fleet
@@ -41,7 +42,7 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
     met = {}
     for first, number in ((0, 4), (late - 2, late)):  # with an outage in between
         peer = trainee(partner(plan, number, 0), 10_000)
-        peer.classes.see((torch.ones(1), torch.tensor([number % 7])))
+        peer.classes.see((torch.ones(1), torch.tensor([number % 7])), CLASSES)
         peer.own_scores = lambda: OwnScores(70, 40)
         train(ours, first, number)
         train(peer, 0, 4)

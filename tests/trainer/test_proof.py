@@ -1,6 +1,5 @@
 """Raw readings are standardised where that is right, left alone where they train well, and otherwise refused."""
 
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -15,12 +14,10 @@ from skerry.errors import BadInput
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks.conversion import measure_scales, scalers_of, within_standardized
+from skerry.tasks.conversion import measure_scales, scalers_of
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, restore
-from skerry.tasks.tracing.examples import example_of
-from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.trainer import proof
 from tests.tasks.test_tracing import Net
 
@@ -61,20 +58,22 @@ PROVEN = {
         "build_model": lambda: Net(variational, encode=L(18, 16), decode=L(8, 6)),
         "loss": variational_loss,
     },
-}
-REFUSED = {
-    "summed heads": {"build_model": lambda: Net(lambda m, x: m.a(x) + m.b(x), a=mlp(), b=mlp())},
-    "fed back": {"build_model": lambda: Net(fed_back, start=L(18, 16), cell=nn.RNNCell(3, 16), out=L(16, 3))},
-    "input dropout": {"build_model": lambda: mlp(nn.Dropout(0.05))},
     "a root of squares, by SGD": {
         "build_model": mlp,
         "loss": lambda model, batch: F.mse_loss(model(batch[0]), batch[1]).sqrt(),
         "build_optimizer": lambda parameters: torch.optim.SGD(parameters, 0.02, momentum=0.9),
     },
 }
+REFUSED = {
+    "summed heads": {"build_model": lambda: Net(lambda m, x: m.a(x) + m.b(x), a=mlp(), b=mlp())},
+    "fed back": {"build_model": lambda: Net(fed_back, start=L(18, 16), cell=nn.RNNCell(3, 16), out=L(16, 3))},
+    "input dropout": {"build_model": lambda: mlp(nn.Dropout(0.05))},
+}
 
 
 def checked(**hooks):
+    """A task with its own loss says the least that it can, unless it is given a contract."""
+    hooks = {"CONTRACT": skerry.Contract(skerry.Other() if "loss" in hooks else None)} | hooks
     task = Task("task.py", SimpleNamespace(__file__="task.py", **{"site_data": lambda site: rows(0)} | hooks), False)
     model, data = initial_model(task, 0), task.site_data(SimpleNamespace(name="a", data=""))
     objective = check_fit(task, model, data, "a")
@@ -199,17 +198,19 @@ def test_the_remedy_standardises_the_targets_wherever_they_stand(name):
         build_model=lambda: skerry.Standardized(mlp(), 3, 3),
         site_data=lambda site: torch.utils.data.TensorDataset(*form(*rows(0))),
         loss=loss,
+        CONTRACT=skerry.Contract(skerry.Other(), split=lambda batch: (batch[0], batch[2 if "targets" in name else 1])),
     )
     assert final_r2(task, model, objective, form=form) > 0.95
 
 
-def test_finding_the_targets_does_not_show_in_a_models_probe():
-    model, form, loss = skerry.Standardized(mlp(), 3, 3), *THIRDS["weights last"]
-    example = example_of([part[:4] for part in form(*rows(0))])
-    planned, at_a_site = (partial(within_standardized, loss, {}) for _ in range(2))
-    planned(model, [part[:4] for part in form(*rows(0))])
-    probe = make_probe(model, planned, example, (0, 1))
-    assert "loss training" in probe.results and difference(model, at_a_site, probe) is None
+def test_it_is_refused_until_the_contract_says_where_they_stand():
+    form, loss = THIRDS["weights last"]
+    with pytest.raises(BadInput, match=r"split=lambda batch: \(batch\[0\], batch\[1\]\)"):
+        checked(
+            build_model=lambda: skerry.Standardized(mlp(), 3, 3),
+            site_data=lambda site: torch.utils.data.TensorDataset(*form(*rows(0))),
+            loss=loss,
+        )
 
 
 RATED = torch.tensor([25.0, 1700, 50])

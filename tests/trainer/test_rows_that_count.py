@@ -16,11 +16,13 @@ from skerry.learning.align.judged_rows import JudgedRows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
-from skerry.tasks.counting import hiding_rows, share_that_counts
+from skerry.tasks.contract import Contract, Quantities
+from skerry.tasks.counting import hiding_rows
 from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
 from skerry.trainer.loop_size import LoopSize
 from skerry.validation.sums import Trial
+from tests.contracts import stating
 from tests.tasks.test_valid_pytorch import SITE, task_with
 from tests.trainer.sites import still_fleet
 from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
@@ -29,6 +31,7 @@ CODED = """
 def build_model(): return nn.Linear(4, 1)
 Y = 5 * X[:, :1].clone()
 Y[:-KNOWN] = -9999
+CONTRACT = skerry.Contract(skerry.Quantities(missing=-9999))
 def loss(model, batch):
     x, y = batch
     known = y != -9999
@@ -44,21 +47,19 @@ UNLABELLED = {
 ALL_COUNT = {
     "hinge": "def loss(model, batch): return F.multi_margin_loss(30 * model(batch[0]), batch[1])",
     "mined": "def loss(m, b): return F.cross_entropy(m(b[0]), b[1], reduction='none').topk(2).values.mean()",
-    "a part too": "Y[3:] = -100\ndef build_model(): return nn.Sequential(nn.Linear(4, 2))\n"
-    "def loss(m, b): return F.cross_entropy(m(b[0]), b[1]) + m[0](b[0]).square().mean()",
     "clamped": "def loss(m, b): return (m(b[0])[:, 0].clamp(min=1).log() - b[1]).square().mean()",
     "clamped far away": "def loss(m, b): return (m(b[0])[:, 0].clamp(9e5, 1e6) - b[1]).abs().mean()",
     "censored": "Y[3:] = -50\ndef loss(m, b): return (b[1] + 1 - m(b[0])[:, 0]).relu().mean()",
-    "entropy too": "Y[3:] = -100\ndef loss(m, b): return F.cross_entropy(o := m(b[0]), b[1]) + o.square().mean()",
+    "entropy too": "Y[3:] = -1\ndef loss(m, b): return F.cross_entropy(o := m(b[0]), b[1], ignore_index=-1) + o.mean()",
 }
 
 
 def counted(folder, more):
     task = task_with(folder, more)
     model, data = task.build_model(), task.site_data(SITE)
-    fit = fit_of(task.objective(model, data), model, [(data.features, data.labels)], 48, only_names=True)
+    fit = fit_of(task.objective(model, data), model, [(data.features, data.labels)], 48)
     return SimpleNamespace(
-        weight=hiding_rows(400, data, model, task.loss, 48), scores=score(task, model, data, 48), fit=fit
+        weight=hiding_rows(400, data, task.meaning, 48), scores=score(task, model, data, 48), fit=fit
     )
 
 
@@ -66,18 +67,18 @@ def counted(folder, more):
 def test_rows_that_the_loss_leaves_out_do_not_count(tmp_path, how):
     found = counted(tmp_path, "KNOWN = 40\n" + UNLABELLED[how])
     assert found.weight == found.scores["rows"] == 40
-    assert found.fit is None or how in ("picked rows", "a factor", "where")  # whose codes stay among the targets
+    assert found.fit is None
 
 
 @pytest.mark.parametrize("how", UNLABELLED)
 def test_a_site_with_enough_that_count_keeps_its_weight(tmp_path, how):
     found = counted(tmp_path, "KNOWN = 48\n" + UNLABELLED[how])
-    assert (found.weight, found.scores["rows"]) == (400, 48 if "tally" in found.scores else 400)
+    assert (found.weight, found.scores["rows"]) == (400, 48)
 
 
 @pytest.mark.parametrize("how", ALL_COUNT)
-def test_a_row_counts_if_some_outputs_would_give_it_a_gradient(tmp_path, how):
-    assert counted(tmp_path, ALL_COUNT[how]).weight == 400
+def test_a_row_with_a_target_counts_whatever_the_loss_makes_of_it(tmp_path, how):
+    assert counted(tmp_path, ALL_COUNT[how] + stating("Other()")).weight == 400
 
 
 @pytest.mark.parametrize(("known", "rows", "counts"), [(1, 400, [400, 0]), (40, 40, [400, 40]), (48, 400, [400, 48])])
@@ -106,6 +107,7 @@ class Net(nn.Linear):
 def build_model(): return Net(4, 4)
 Y[KNOWN:] = -100
 def site_data(site): return X, Y, torch.full_like(Y, -100)
+CONTRACT = skerry.Contract(skerry.Other(), split=lambda batch: (batch[0], torch.stack(batch[1:], 1)))
 def loss(model, batch): return sum(F.cross_entropy(*x, reduction="sum") for x in zip(model(batch[0]), batch[1:]))
 """
 
@@ -113,7 +115,7 @@ def loss(model, batch): return sum(F.cross_entropy(*x, reduction="sum") for x in
 @pytest.mark.parametrize("known", [3, 400])
 def test_a_row_counts_if_it_has_a_target_for_any_head(tmp_path, known):
     task = task_with(tmp_path, f"KNOWN = {known}" + TWO_HEADS)
-    assert hiding_rows(400, task.site_data(SITE), task.build_model(), task.loss, 48) == known
+    assert hiding_rows(400, task.site_data(SITE), task.meaning, 48) == known
 
 
 @pytest.mark.parametrize("form", [dict, lambda batch: tuple(batch.values())])
@@ -146,6 +148,9 @@ def test_a_batch_that_is_a_dataclass_has_its_rows():
     assert rows.counting(48) == len(rows.batches[0].labels) == 63
 
 
+CODED_GAPS = Contract(Quantities(missing=-9999))
+
+
 def masked_loss(model, batch):
     return torch.nn.functional.mse_loss(model(batch[0])[batch[1] != -9999], batch[1][batch[1] != -9999])
 
@@ -162,7 +167,9 @@ def test_the_seal_gets_sums_only_of_enough_rows_with_a_target(judge, loss, every
         return rows
 
     sites, heldout = [thinned(climate(1)) for _ in range(4)], thinned(climate(1, 200))
-    sent = judge(sites, linear([[8]]), linear([[10]]), loss=loss, site_heldout=lambda _: heldout)[0]
+    sent = judge(sites, linear([[8]]), linear([[10]]), loss=loss, contract=CODED_GAPS, site_heldout=lambda _: heldout)[
+        0
+    ]
     assert bool(sent.final) == bool(sent.heldout) == is_sent
     assert not is_sent or sent.heldout.rows == 100
 
@@ -170,7 +177,14 @@ def test_the_seal_gets_sums_only_of_enough_rows_with_a_target(judge, loss, every
 def test_the_seal_gets_no_sums_of_a_quantity_that_one_row_has(judge):  # noqa: F811
     sites = [Rows(rows.features, rows.labels.repeat(1, 2)) for rows in map(climate, range(5))]
     (heldout := sites.pop()).labels[1:, 1] = -9999
-    sent = judge(sites, linear([[8], [8]]), linear([[10], [10]]), loss=masked_loss, site_heldout=lambda _: heldout)[0]
+    sent = judge(
+        sites,
+        linear([[8], [8]]),
+        linear([[10], [10]]),
+        loss=masked_loss,
+        contract=CODED_GAPS,
+        site_heldout=lambda _: heldout,
+    )[0]
     first, second = zip(*sent.heldout.final.tally.sums, strict=True)
     assert all(first) and not any(second)
 
@@ -192,31 +206,3 @@ def test_a_refused_site_sends_no_snapshot(tmp_path):
     Checkpoints.of(bundle).write(Checkpoint(Label(**label, refused=LoopSize(48).problem), weights, {}))
     with pytest.raises(Refusal, match="least_rows"):
         round_checkpoint(bundle, 8)
-
-
-def test_a_row_counts_once_however_often_the_loss_calls_the_model():
-    def of_four_views(model, batch):
-        return sum(torch.nn.functional.cross_entropy(model(batch[0] + view), batch[1]) for view in range(4))
-
-    batch = torch.ones(16, 3), torch.tensor([0, 1, *[-100] * 14])
-    assert share_that_counts(batch, torch.nn.Linear(3, 2), of_four_views) == 2 / 16
-
-
-CALLS = {
-    "picked twice": lambda x, y: [(x[y >= 0], y[y >= 0])] * 2,
-    "picked and noised": lambda x, y: [(x[y >= 0] + view, y[y >= 0]) for view in (1, 2)],
-    "row by row": lambda x, y: zip(x.split(1), y.split(1), strict=True),
-    "class by class": lambda x, y: [(x[y == each], y[y == each]) for each in (0, 1)],
-    "shifted, by group": lambda x, y: zip((x + 0.5).split([5, 5, 6]), y.split([5, 5, 6]), strict=True),
-    "twice in one call": lambda x, y: [(torch.cat([x, x + 1]), torch.cat([y, y]))],
-}
-
-
-@pytest.mark.parametrize("how", CALLS)
-@pytest.mark.parametrize("known", [3, 16])
-def test_rows_count_once_however_the_loss_deals_them_to_its_calls(how, known):
-    def loss(model, batch):
-        return sum(torch.nn.functional.cross_entropy(model(x), y, reduction="sum") for x, y in CALLS[how](*batch))
-
-    batch = torch.arange(48.0).view(16, 3), torch.where(torch.arange(16) < known, torch.arange(16) % 2, -100)
-    assert share_that_counts(batch, torch.nn.Linear(3, 2), loss) == known / 16

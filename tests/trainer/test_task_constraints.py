@@ -20,6 +20,7 @@ from skerry.tensors.files import read_state
 from skerry.tensors.scales import fold
 from skerry.trainer.initial import site_task
 from skerry.trainer.optimizers import OptimizerWatch
+from tests.contracts import stating
 from tests.tasks.test_valid_pytorch import SITE, task_with, trained
 from tests.trainer import sites as real
 from tests.trainer.loops import Lookahead, Wrapper
@@ -113,7 +114,8 @@ def test_so_do_those_of_a_loop_with_a_project_of_its_own(tmp_path, monkeypatch):
     ("more", "message"),
     [
         (
-            "def loss(model, batch): return F.cross_entropy(model(batch[0]) + model.bias.data.clamp_(max=9), batch[1])",
+            "def loss(model, batch): return F.cross_entropy(model(batch[0]) + model.bias.data.clamp_(max=9), batch[1])"
+            + stating("Classes()"),
             r"holds bias to a bound.*project\(model\)",
         ),
         ("def project(model): model.wieght.clamp_(min=0)", r"project\(model\) failed at task.py line"),

@@ -11,7 +11,6 @@ from skerry.formats.evidence import MOST_BYTES
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.withheld import pool
-from skerry.tasks.comparisons import Compared
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import prediction
 from skerry.validation.evidence import Judged, evidence_of
@@ -20,8 +19,7 @@ from skerry.validation.sums import Summing, Trial
 
 def judged(targets, outputs, kind="classes", site=0, metric=None, shares=None):
     """`outputs` are each model's."""
-    seen = Compared(are_logits=kind == "flags")
-    tried = {name: Trial(0.0, [], [prediction(Objective(kind), x, targets, seen)]) for name, x in outputs.items()}
+    tried = {name: Trial(0.0, [], [prediction(Objective(kind), x, targets)]) for name, x in outputs.items()}
     return Judged(Summing(site, len(targets), len(targets), kind, metric, shares), {"average": tried["final"]} | tried)
 
 

@@ -10,6 +10,7 @@ from torch import nn
 from skerry.formats.whole import WholeSettings
 from skerry.learning.influence.fit import fit_of
 from skerry.learning.influence.pass_record import PassRecord
+from skerry.tasks.contract import Contract, Quantities
 from skerry.tasks.objective import Objective
 from skerry.whole.contradiction import Finding, Fit, left_out
 from skerry.whole.steering import Reading, Steering, steer
@@ -171,10 +172,12 @@ MASKING = {
 }
 
 
-@pytest.mark.parametrize(("how", "sign"), [("picked", 1), ("picked", -1), ("by hand", 1)])
+@pytest.mark.parametrize(("how", "sign"), [("picked", 1), ("picked", -1), ("by hand", 1), ("by hand", -1)])
 def test_codes_that_the_loss_masks_neither_leave_a_site_out_nor_hide_its_sign(how, sign):
     torch.manual_seed(0)
-    objective = Objective("quantities", lambda model, batch: MASKING[how](model(batch[0]), batch[1]))
+    objective = Objective(
+        "quantities", lambda model, batch: MASKING[how](model(batch[0]), batch[1]), Contract(Quantities(missing=-999))
+    )
     targets = knowing()(features := torch.randn(8, 256, 8)).detach() + torch.randn(8, 256, 6)
     targets[0] = (sign * targets[0]).masked_fill(torch.rand(256, 6) < 0.1, -999)
     fits = [fit_of(objective, knowing(), [batch], 48) for batch in zip(features, targets, strict=True)]

@@ -65,6 +65,7 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
         "run": plan.name,
         "sites": len(plan.sites),
         "cells": [len(cell) for cell in plan.cells],
+        "predicts": plan.kind,
         "bits": plan.merge.bits,
         "cutoff_s": plan.cutoff_s,
         "duration_s": plan.duration_s,
@@ -116,6 +117,21 @@ def _core(layout: Layout) -> str:
     return f"the whole model: all {layout.trained:,} weights train"
 
 
+def _predicts(plan: Plan) -> str:
+    match plan.kind:
+        case "classes":
+            found = "classes: a label is a class's number, and the outputs are logits"
+        case "flags":
+            found = "flags: a label is 0 or 1, and each has a logit"
+        case "quantities":
+            found = "quantities: the outputs are meant to equal the targets"
+        case "other":
+            found = "something that only the task's loss and metrics judge"
+        case None:
+            found = "open, since no rows can be read here; `skerry doctor` shows what each site takes"
+    return f"{found}. If that is wrong, state the task's CONTRACT"
+
+
 def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[str, str]]:
     def span(duration_s: float) -> str:
         return f"{format_duration(duration_s)} ({duration_s / expected.model_time_s:.2f} T)"
@@ -152,6 +168,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     facts = [
         ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
         ("Rows", rows),
+        ("Predicts", _predicts(plan)),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
         ("Core", _core(plan.layout)),
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),

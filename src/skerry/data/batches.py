@@ -19,6 +19,7 @@ from skerry.errors import BadInput
 Data = Dataset[Any]
 MOST_CLASSES = 2**24
 MOST_UNUSABLE_IN_A_ROW = 1024  # of rows drawn at random; past this, the data itself has gone
+TRIED_ROWS = 64
 IGNORED = -100  # the label that torch's losses skip
 
 
@@ -234,17 +235,22 @@ def add_counts(a: Tensor, b: Tensor) -> Tensor:
     return nn.utils.rnn.pad_sequence([a, b]).sum(1)
 
 
-def label_counts(data: Data) -> Tensor | None:
-    """`count_classes` of all rows. A Dataset of the user's own class is read from end to end."""
-    if isinstance(data, Table):
+def label_counts(data: Data, labels_in: Callable[[Any], Tensor] | None = None) -> Tensor | None:
+    """`count_classes` of all rows. Only a Table whose labels need no `labels_in` is not read from end to end."""
+    if isinstance(data, Table) and labels_in is None:
         return data.label_counts()
     total = torch.zeros(0, dtype=torch.int64)
     for batch in in_order(data, 256):
-        labels = labels_of(batch)
+        labels = (labels_in or labels_of)(batch)
         if labels is None or (counts := count_classes(labels)) is None:
             return None
         total = add_counts(total, counts)
     return total
+
+
+def some_rows(data: Data, model: nn.Module) -> Any:
+    """One batch for a trial, which is large enough to show most kinds of label."""
+    return for_model(next(shuffled(data, max(2, min(TRIED_ROWS, row_count(data))), [0])), model)
 
 
 def for_model(batch: Any, model: nn.Module) -> Any:

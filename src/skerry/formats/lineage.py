@@ -3,7 +3,11 @@
 These are stored in plans and manifests, whose checksums must hold. So a field may be added only with a default.
 """
 
+from typing import Literal
+
 from msgspec import Struct
+
+Predicts = Literal["classes", "flags", "quantities", "other"]
 
 
 class Names(Struct, frozen=True, omit_defaults=True):
@@ -28,6 +32,8 @@ class Form(Struct, frozen=True, omit_defaults=True):
     fingerprint: Fingerprint | None = None
     scaled: tuple[str, ...] | None = None  # the run's scalings. A manifest lists only those that changed something
     idle_scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # a parent's, of layers that had none, as when frozen
+    predicts: Predicts | Literal["open"] | None = None  # "open" if `plan` could read no rows, and None up to 0.12.0
+    outputs: tuple[str, ...] = ()  # their names in the task's contract
 
 
 class Taught(Struct, frozen=True, omit_defaults=True):

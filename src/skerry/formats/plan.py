@@ -10,6 +10,7 @@ from skerry.formats.align import AlignPlan
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.formats.lineage import Predicts
 from skerry.formats.score import Metric
 from skerry.formats.visits import VisitPlan
 
@@ -55,7 +56,7 @@ class TrainingPlan(Struct, frozen=True):
     updates: int | None = None
     metric: Metric | None = None  # the headline score, if the fleet file names one
     least_rows: int = 1
-    loss: Kind | None = None  # None leaves it to the sites' votes
+    loss: Kind | None = None  # as the fleet file states it. See also `Form.predicts`
     standardize: bool = True
     keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are from the fleet's
     withhold: Withhold | UnsetType = UNSET  # by default groups where a site has enough of them, and else blocks
@@ -161,6 +162,12 @@ class Plan(Struct, frozen=True):
     version: int = PLAN_VERSION
     learning: LearningSettings = DEFAULT_LEARNING
     stored: str = ""  # an earlier version's own text: see `formats.migration`
+
+    @property
+    def kind(self) -> Predicts | None:
+        """What the model predicts, if the plan says."""
+        planned = self.layout.form.predicts if self.layout.form else None
+        return self.training.loss or (None if planned == "open" else planned)
 
     def observer_bytes(self, site: int) -> int:
         return self.budget.scaled(self.sites[site].budget_bytes).observer_bytes

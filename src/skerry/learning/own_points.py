@@ -16,8 +16,7 @@ from skerry.data.nested import rows_in
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.tally import CLEARLY, Tally
-from skerry.tasks.counting import are_known
-from skerry.tasks.objective import Objective
+from skerry.tasks.objective import Objective, are_known
 from skerry.tasks.scoring import BATCH_ROWS, predictions, tally_of
 
 MOST_ROWS = 1024

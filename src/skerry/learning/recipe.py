@@ -23,6 +23,7 @@ from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.transforms.normalise import Trust
+from skerry.tasks.contract import PLAIN, Contract
 from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss, Objective
 
@@ -46,10 +47,13 @@ class Recipe:
         sites: int = 1,
         pretrained: bool = False,
         settings: LearningSettings = DEFAULT_LEARNING,
+        contract: Contract = PLAIN,
     ) -> None:
         self._model, self._sites, self._settings = model, sites, settings
         self._label_counts = label_counts if settings.class_prior else None
-        self._loss = loss or self._default_loss
+        self._loss = loss or partial(
+            Objective(None if label_counts is None else "classes", None, contract).loss, adjust=self._adjusted
+        )
         self._named = {name: p for name, p in model.named_parameters() if p.requires_grad}
         self._parameters = list(self._named.values())
         self.optimizer = (
@@ -182,9 +186,6 @@ class Recipe:
             for gradient in gradients:
                 gradient.mul_(allowed / norm)
         return True
-
-    def _default_loss(self, model: nn.Module, batch: Any) -> Tensor:
-        return Objective(None).loss(model, batch, self._adjusted)
 
     def _adjusted(self, outputs: Tensor, labels: Tensor) -> Tensor:
         if self._label_counts is None:

@@ -7,14 +7,13 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 
 from skerry.daemon.traits import Traits
-from skerry.data.batches import Data, label_counts, row_count, shuffled
+from skerry.data.batches import Data, row_count, shuffled
 from skerry.data.devices import tolerated
 from skerry.data.sampling import sample_of
 from skerry.data.skipping import GuardedStream
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.influence.fit import MOST_ROWS, fit_of
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import split
 from skerry.tasks.scoring import BATCH_ROWS, evaluating, predictions
 from skerry.whole.contradiction import columns_of
 
@@ -33,14 +32,14 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
         if isinstance(data, GuardedStream):  # its first rows may all be of an idle machine
             batches = list(islice(shuffled(sample_of(data, rows / row_count(data)), rows // count, [site.seed]), count))
         with shift.applied():
-            fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS, only_names=True)
+            fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS)
         found = Traits(fit and replace(fit, features=b""))  # readings are for peers, and not for the observer
-        parts = [(arguments[0], targets) for arguments, targets in filter(None, map(split, batches))]
+        parts = [(each.features, each.targets) for each in filter(None, map(objective.split, batches))]
         features, targets = map(torch.cat, zip(*parts, strict=True))
         if features.is_floating_point() and len(features) >= least_rows:
             found = replace(found, shape=tuple(features.shape[1:]), columns=_columns(features))
-        if objective.kind == "classes" or (objective.kind == "flags" and targets.min() == 0):
-            counts = label_counts(data) if objective.kind == "classes" else None
+        if objective.kind == "classes" or (objective.kind == "flags" and (targets == 0).any()):
+            counts = objective.class_counts(data)
             counts = targets[targets >= 0].long().bincount() if counts is None else counts
             total, most = int(counts.sum()), int(counts.max())
             found = replace(found, labels=total, others=total - most)

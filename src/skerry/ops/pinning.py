@@ -76,8 +76,10 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
         differences.append(list(dict.fromkeys(edited or _model_differences(fleet, record.plan))))
         is_edited = record.inputs and record.inputs.task_files != task_files
         if not differences[-1] and is_edited and not record.may_have_begun:  # the edit may let a trace see more
-            traced = describe_run(fleet)[0].structure
-            differences[-1] = ["the model's structure"] * (traced not in (None, record.plan.layout.structure))
+            traced, planned = describe_run(fleet)[0], record.plan.layout
+            differences[-1] = ["the model's structure"] * (traced.structure not in (None, planned.structure))
+            if traced.form and planned.form and traced.form.predicts not in ("open", planned.form.predicts):
+                differences[-1].append("what the task predicts")
         if not differences[-1]:
             if record is found:
                 log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)

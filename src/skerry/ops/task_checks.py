@@ -12,7 +12,7 @@ from skerry.ops.gradient_check import check_gradient
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.counting import hiding_rows
-from skerry.tasks.data_check import code_problem, far_heldout, far_targets, mix_note
+from skerry.tasks.data_check import code_problem, far_heldout, far_targets, loss_note, mix_note
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
@@ -39,11 +39,6 @@ def check_data(bundle: Bundle) -> str:
     agreement.check_reads(bundle.name, bundle.settings.columns)
     place = f"the data of {bundle.name}"
     objective = check_fit(task, model, data, place)
-    if objective.is_guess and not (task.kind or bundle.plan.gossip.rounds):
-        raise BadInput(
-            f"The targets in {place} never vary, and without gossip no other site can tell it what they are. "
-            'Write loss = "flags" or loss = "quantities" under [training].'
-        )
     if isinstance(data, Guarded):  # a Table has checked itself
         with task.blamed(f"reading {place}"):
             deque(in_order(data, BATCH_ROWS), maxlen=0)
@@ -64,11 +59,17 @@ def check_data(bundle: Bundle) -> str:
     counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
     if task.has_site_heldout and heldout is not None and not training.hides(scores["rows"]):
         counts += ", which are too few to send a score of (training.least_rows)"
-    if not training.hides(hiding_rows(row_count(data), data, model, task.loss, training.least_rows)):
+    if not training.hides(hiding_rows(row_count(data), data, objective, training.least_rows)):
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"
-    notes = [counts, *agreement.notes(), *left_out.notes(), *filter(None, [mix_note(task, site, data)])]
+    notes = [
+        counts,
+        f"the task predicts {task.kind}, by {task.kind_source}",
+        *agreement.notes(),
+        *left_out.notes(),
+        *filter(None, [mix_note(task, site, data), loss_note(task, data)]),
+    ]
     if not StateFolder(bundle.state_dir).rows.exists() or bundle.holds_earlier_run:  # or else the cut is made
         notes += check_cut(task, data, site, bundle.plan.training.withhold or None, aligns=bool(bundle.plan.align))
     check_readings(bundle, task, data)

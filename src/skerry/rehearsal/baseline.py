@@ -110,11 +110,8 @@ def train_baseline(
         raise BadInput(f"{task.name} gives no score to train a baseline for. Give it a function metrics(model, data).")
     judge = _Judge(metric, by_both_accuracies=chosen is None)
     sites = [sample_of(task.site_data(fleets_site(fleet, index)), row_share) for index in range(count)]
-    objectives = [
-        check_fit(task, model, data, f"the data of {site.name}") for site, data in zip(fleet.sites, sites, strict=True)
-    ]
-    has_flags = sum(each.flags_vote for each in objectives) >= 0
-    objective = next((each for each in objectives if (each.kind == "flags") == has_flags), objectives[0])
+    for site, data in zip(fleet.sites, sites, strict=True):
+        objective = check_fit(task, model, data, f"the data of {site.name}")
 
     pool = Pool(sites, objective)
     rows = len(pool.places)

@@ -13,14 +13,14 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.data import ConcatDataset
 
-from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
+from skerry.data.batches import Data, Rows, for_model, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
 from skerry.formats.class_shares import FleetMix
 from skerry.learning.statistics.balance import balancing, pooled_mix
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, class_axis
+from skerry.tasks.objective import Objective
 from skerry.tasks.projection import constrain
 
 WARM_UP_STEPS = 30
@@ -35,7 +35,7 @@ class Pool:
         self.objective = objective
         sizes = torch.tensor([row_count(data) for data in sites])
         self.places = Rows(torch.arange(int(sizes.sum())), torch.arange(len(sites)).repeat_interleave(sizes))
-        self.label_counts = _label_counts(sites) if objective.recipe_loss is None else None
+        self.label_counts = _label_counts(sites, objective) if objective.recipe_loss is None else None
         self._firsts = sizes.cumsum(0) - sizes
         self._reading = threading.Lock()  # a user's Dataset need not be thread-safe
         self._sites = [_indexable(data) for data in sites]
@@ -64,7 +64,7 @@ class Pool:
 
     @cached_property
     def _mix(self) -> FleetMix:
-        return pooled_mix(self._sites, are_flags=self.objective.kind == "flags")
+        return pooled_mix(self._sites, self.objective)
 
     def measure_scales(self, model: nn.Module, batch_size: int) -> None:
         """Whoever pools the rows can standardise them, so a baseline on raw units would be too easy to match."""
@@ -73,8 +73,8 @@ class Pool:
         measure_scales(model, self.objective.loss, batches)
 
 
-def _label_counts(sites: Sequence[Data]) -> Tensor | None:
-    counts = [found for data in sites if (found := label_counts(data)) is not None]
+def _label_counts(sites: Sequence[Data], objective: Objective) -> Tensor | None:
+    counts = [found for data in sites if (found := objective.class_counts(data)) is not None]
     return nn.utils.rnn.pad_sequence(counts, batch_first=True) if len(counts) == len(sites) else None
 
 
@@ -139,13 +139,12 @@ class PooledTrainer:
         balanced = self._pool.balanced if self._task.is_balanced else None
         if objective.recipe_loss is not None:
             return objective.loss(self.model, batch, balanced)
-        *features, labels = batch
+        labels = (parts := objective.parts(batch)).targets
         with torch.autocast("cpu", enabled=_has_fast_bfloat16()):
-            output = self.model(*features).float()
+            output = objective.outputs(self.model, parts).float()
         if self.setting.adjusted and (counts := self._pool.label_counts) is not None and len(sites) == len(labels):
-            axis = cast(int, class_axis(output, labels, objective.classes_first))
-            shift = nn.functional.pad(counts[sites], (0, output.shape[axis] - counts.shape[1])).log1p()
-            output = output + shift.view(*shift.shape, *[1] * (output.ndim - 2)).movedim(1, axis).to(output.device)
+            shift = nn.functional.pad(counts[sites], (0, output.shape[-1] - counts.shape[1])).log1p()
+            output = output + shift.view(len(shift), *[1] * (output.ndim - 2), -1).to(output.device)
             balanced = None  # that has taken out the fleet's mix too
         return objective.of_outputs(output, labels, balanced)
 

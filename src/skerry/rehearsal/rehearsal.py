@@ -87,9 +87,9 @@ def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
     run = RunRecord(out)
     fleet = FleetInfo(len(run.sites), run.plan.seed)
     holder = run.finished[0] if run.finished else run.sites[0]
-    training, real = run.plan.training, Bundle.open(holder.folder).settings.target_range
+    real = Bundle.open(holder.folder).settings.target_range
     score, average_score = (
-        score_model(task_ref, fleet, path, training.loss, bool(training.metric), real) if path.is_file() else {}
+        score_model(task_ref, fleet, path, run.plan.kind, real) if path.is_file() else {}
         for path in (holder.final_path, holder.average_path)
     )
     summary = summarise(run, score, average_score, peak_memory_bytes)
@@ -154,7 +154,6 @@ def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
             info,
             out / record.INITIAL_FILE,
             fleet.training.loss,
-            bool(fleet.training.metric),
             fleet.training.target_range,
         )
     ):

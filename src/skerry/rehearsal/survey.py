@@ -10,7 +10,8 @@ from skerry.data.batches import row_count
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Kind, Plan, TrainingPlan
+from skerry.formats.lineage import Predicts
+from skerry.formats.plan import Plan, TrainingPlan
 from skerry.formats.target_range import TargetRange
 from skerry.ops.feature_columns import require_same_columns
 from skerry.planning.planner import make_plan
@@ -101,12 +102,11 @@ def score_model(
     task_ref: str,
     fleet: FleetInfo,
     path: Path,
-    kind: Kind | None = None,
-    has_metric: bool = False,
+    kind: Predicts | None = None,
     real: TargetRange = None,
 ) -> dict[str, Any]:
-    """On the fleet's held-out rows. Empty if the task has none. The last three are from the fleet file."""
-    return in_fork(lambda: _score(task_ref, fleet, path, kind, has_metric, real))
+    """On the fleet's held-out rows. Empty if the task has none. `kind` and `real` are those of the run."""
+    return in_fork(lambda: _score(task_ref, fleet, path, kind, real))
 
 
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
@@ -130,11 +130,9 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
 
 
-def _score(
-    task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None, has_metric: bool, real: TargetRange
-) -> dict[str, Any]:
+def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Predicts | None, real: TargetRange) -> dict[str, Any]:
     task = load_task(task_ref)
-    task.kind, task.has_metric, task.targets.real = kind, has_metric, real
+    task.kind, task.targets.real = kind or task.kind, real
     if (data := task.heldout(fleet)) is None:
         return {}
     model = task.build_model()

@@ -8,10 +8,11 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.errors import BadInput
 from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import accept_single_rows
-from skerry.tasks.objective import Loss, split
-from skerry.tasks.roles import place_of_targets
+from skerry.tasks.contract import Contract, targets_last
+from skerry.tasks.objective import Loss
 from skerry.tasks.scaling.readings import Readings, tensors_by_place, with_tensors
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
 from skerry.tasks.scaling.spreads import Spreads
@@ -90,19 +91,17 @@ def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adop
     model.zero_grad()
 
 
-def within_standardized(loss: Loss, places: dict[tuple[bool, ...], int], model: nn.Module, batch: Any) -> Tensor:
-    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match.
-
-    `places` remembers where this loss has its targets, for each pattern of floats in a batch.
-    """
-    if not isinstance(model, Standardized) or split(batch) is None:
+def within_standardized(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> Tensor:
+    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match."""
+    if not isinstance(model, Standardized) or targets_last(batch) is None:
         return loss(model, batch)
     rows = [batch] if isinstance(batch, Tensor) else list(batch)
-    if model.targets is not None:
-        floats = tuple(isinstance(each, Tensor) and each.is_floating_point() for each in rows)
-        if len(rows) > 2 and floats not in places:
-            places[floats] = place_of_targets(loss, model.model, rows) or -1
-        place, units = places.get(floats, -1), model.targets
+    if (units := model.targets) is not None:
+        if (place := contract.place_of_targets(batch)) is None:
+            raise BadInput(
+                "skerry.Standardized must know which tensor of a batch holds the targets. Give the task's contract a "
+                "split that returns that very tensor, such as split=lambda batch: (batch[0], batch[1])."
+            )
         targets = (tensors_by_place(rows)[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
         for scaler in scalers_of(model):
             targets = scaler.standardised(units, targets) if isinstance(scaler, OutputScaler) else targets

@@ -14,11 +14,13 @@ import numpy as np
 import torch
 from torch import Tensor, nn, special
 
-from skerry.data.batches import Data, count_classes, in_order, labels_of, shuffled
+from skerry.data.batches import Data, count_classes, in_order, shuffled, some_rows
 from skerry.data.devices import tolerated
 from skerry.data.skipping import GuardedStream
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
+from skerry.tasks.checks.losses import loss_warning
+from skerry.tasks.checks.meaning import meaning_refusal
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.loading import SiteInfo, Task, fleets_site
 from skerry.tasks.scaling.meter import Range, are_codes
@@ -43,15 +45,18 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
     for index in dict.fromkeys([*tried, *range(count)]):
         if index not in tried and time.monotonic() > until_s:
             break
-        site, far = fleets_site(fleet, index), None
+        site, far, refusal = fleets_site(fleet, index), None, None
         with suppress(BadInput, RunFailed), task.blamed("reading its rows"), random_state_kept():
             if not isinstance(data := task.site_data(site), GuardedStream):  # which reading may use up
+                refusal = None if index else _contract_refusal(task, data, site)
                 far = far_targets(task, data, until_s)
                 codes += [code_problem(task, model, data, site.name)] if index in tried else []
                 if not index and (note := mix_note(task, site, data)):
                     log.warning("%s: %s", task.name, note)
                 if far.rows and not far.far_rows and (heldout := far_heldout(task, site, data, until_s)):
                     far = heldout
+        if refusal:
+            raise refusal
         if far is not None and not far.rows and not all(codes):
             return  # neither refusal can follow, and other sites' rows may be slow to read
         if far is None or not far.rows:
@@ -62,11 +67,31 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
         raise BadInput(codes[0])
 
 
+def _contract_refusal(task: Task, data: Data, site: SiteInfo) -> BadInput | None:
+    if warning := loss_note(task, data):
+        log.warning("%s: %s", task.name, warning)
+    with tolerated(), random_state_kept():  # a site says what else is wrong with its rows
+        return meaning_refusal(task.meaning, task.build_model().cpu(), data, f"{task.name}: the data of {site.name}")
+    return None
+
+
+def loss_note(task: Task, data: Data) -> str | None:
+    with tolerated(), random_state_kept():
+        if task.has_opaque_loss:
+            return loss_warning(task.meaning, model := task.build_model().cpu(), some_rows(data, model))
+    return None
+
+
 def mix_note(task: Task, site: SiteInfo, training: Data) -> str | None:
     """Rows that judge never change the loss, but can hint that the task should."""
-    if task.loss or task.has_any_class_anywhere or not task.has_site_heldout or (own := _classes(training)) is None:
+    if (
+        task.loss
+        or task.has_any_class_anywhere
+        or not task.has_site_heldout
+        or (own := _classes(task, training)) is None
+    ):
         return None
-    if (held := _classes(task.site_heldout(site))) is None:
+    if (held := _classes(task, task.site_heldout(site))) is None:
         return None
     ours, theirs = (special.entr(each / each.sum()).sum() for each in (own, held))
     if theirs > ours + MORE_EVEN and held[: len(own)][own[: len(held)] > 0].sum() > LEAST_KNOWN * held.sum():
@@ -77,11 +102,11 @@ def mix_note(task: Task, site: SiteInfo, training: Data) -> str | None:
     return None
 
 
-def _classes(data: Data | None) -> Tensor | None:
+def _classes(task: Task, data: Data | None) -> Tensor | None:
     """Counted in a sample. Reading a stream may use it up."""
     with tolerated():
-        if data is not None and not isinstance(data, GuardedStream):
-            return count_classes(torch.cat([x.flatten() for x in map(labels_of, _sample(data)) if x is not None]))
+        if task.kind == "classes" and data is not None and not isinstance(data, GuardedStream):
+            return count_classes(torch.cat([task.meaning.targets(batch).flatten() for batch in _sample(data)]))
     return None
 
 

@@ -8,14 +8,14 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, Rows, for_model, label_counts, labels_of, shuffled
+from skerry.data.batches import Data, Rows, for_model, shuffled
 from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
+from skerry.tasks.checks.meaning import meaning_refusal
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Loss, Objective, class_axis, split
-from skerry.tasks.outputs import line_up
+from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.own_losses import has_units
 from skerry.tasks.projection import breach, unstated_constraint
 from skerry.tasks.scaling.standardized import Standardized
@@ -34,16 +34,13 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
         with task.blamed("project(model)"):
             breach(model)
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
+        if refusal := meaning_refusal(objective, model, data, f"{task.name}: {place}"):
+            raise refusal
         is_wrapped = task.loss and isinstance(model, Standardized) and model.targets is not None
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
-                if objective.doubt:
-                    raise BadInput(f"{task.name}: {objective.doubt}")
-                _check_labels(model, batch, data, f"{task.name}: {place}", objective.classes_first)
-                if task.kind not in (None, objective.kind):
-                    found = f"but the model's outputs and the labels of {place} are those of {objective.kind}"
-                    raise BadInput(f'training.loss is "{task.kind}", {found}. Change one of them.')
+                _check_labels(objective, model, batch, data, f"{task.name}: {place}")
             elif not tried and _broadcasts(objective, model, next(shuffled(data, COMPARED_ROWS, [0]))):
                 raise BadInput(
                     f"{task.name}: loss() compares each output with the labels of all rows, since one is a column and "
@@ -112,27 +109,14 @@ def _check_shapes(data: Data, place: str) -> None:
             raise BadInput(f"{place} has rows of different shapes. Define collate(rows), which makes a batch of them.")
 
 
-def _check_labels(model: nn.Module, batch: Any, data: Data, place: str, classes_first: bool) -> None:
-    if (parts := split(batch)) is None:
-        raise BadInput(f"{place} has rows that are not (features, label). Define loss(model, batch).")
-    output, labels = model(*parts[0]), parts[1]
-    if not isinstance(output, Tensor):
-        raise BadInput(f"{place}: the model returns {type(output).__name__}. Define loss(model, batch).")
-    if (axis := class_axis(output, labels, classes_first)) is not None:
-        return _check_classes(output.shape[axis], data.labels if isinstance(data, Rows) else labels, data, place)
-    if line_up(output, labels):
-        if labels_of(batch) is None and _transposes(model, labels):
-            remedy = "Transpose its output back, or define loss(model, batch)."
-            raise BadInput(f"{place} has no labels, and the model swaps two axes of its features. {remedy}")
-        return
-    shapes = f"of shape {list(labels.shape[1:])}, and the model returns {list(output.shape[1:])} for a row"
-    if output.numel() == labels.numel():
-        raise BadInput(f"{place} has targets {shapes}. Return the targets' shape, or define loss(model, batch).")
-    if labels_of(batch) is None:
-        raise BadInput(f"{place} has no labels, but features {shapes}. Define loss(model, batch), or give labels.")
-    if labels.is_floating_point():
-        raise BadInput(f"{place} has float labels {shapes}. Make class labels integers, or define loss(model, batch).")
-    raise BadInput(f"{place} has labels {shapes}. Return one score for each class, or define loss(model, batch).")
+def _check_labels(objective: Objective, model: nn.Module, batch: Any, data: Data, place: str) -> None:
+    parts = objective.parts(batch)
+    if objective.kind == "classes":
+        seen = data.labels if isinstance(data, Rows) else parts.targets
+        _check_classes(objective.outputs(model, parts).shape[-1], objective.class_counts(data), seen, place)
+    elif parts.features is parts.targets and _transposes(model, parts.targets):
+        remedy = "Transpose its output back, or define loss(model, batch)."
+        raise BadInput(f"{place} has no labels, and the model swaps two axes of its features. {remedy}")
 
 
 def _transposes(model: nn.Module, features: Tensor) -> bool:
@@ -146,8 +130,7 @@ def _transposes(model: nn.Module, features: Tensor) -> bool:
     return False
 
 
-def _check_classes(classes: int, seen: Tensor, data: Data, place: str) -> None:
-    counts = label_counts(data)
+def _check_classes(classes: int, counts: Tensor | None, seen: Tensor, place: str) -> None:
     if counts is None or len(counts) > classes:
         wrong = len(counts) - 1 if counts is not None else "below 0" if seen.min() < 0 else "out of range"
         rest = f"but the model has {classes} classes. Number them from 0 to {classes - 1}."

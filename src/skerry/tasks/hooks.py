@@ -9,12 +9,8 @@ from difflib import get_close_matches
 from types import ModuleType
 from typing import Any
 
-from torch import Tensor, nn
-
-from skerry.data.types import widened
 from skerry.errors import BadInput
-from skerry.tasks.objective import Loss, split
-from skerry.tasks.outputs import line_up
+from skerry.tasks.contract import PLAIN, Contract
 
 HOOKS = {  # and what people call each, once `_stem` has dropped the words that say nothing
     "build_model": ("model", "net", "network"),
@@ -31,14 +27,21 @@ ALIASES = {"collate": "collate_fn"}  # PyTorch's own name for it
 _FILLERS = re.compile(
     r"^(build|get|make|create|compute|calc|configure|load|my|custom)|(fn|func|function|data|dataset|set|rows|batch)$"
 )
-_TAKES_A_MODEL = re.compile(r"model|net|module|batch")
-_TAKES_OUTPUTS = re.compile(r"input|out(put)?s?|pred\w*|logits|y_(hat|pred)")
 
 
 def find_hook(module: ModuleType, name: str) -> Callable[..., Any] | None:
     """A name may be taken by an import, such as sklearn's `metrics`."""
     found = (getattr(module, each, None) for each in (name, ALIASES.get(name, name)))
     return next((each for each in found if callable(each)), None)
+
+
+def find_contract(module: ModuleType, task_name: str) -> Contract:
+    if not isinstance(contract := getattr(module, "CONTRACT", PLAIN), Contract):
+        raise BadInput(f"{task_name}: CONTRACT is a {type(contract).__name__}. Write CONTRACT = skerry.Contract(...).")
+    for name, value in vars(module).items() if contract is PLAIN else ():
+        if isinstance(value, Contract):
+            raise BadInput(f"{task_name} has a contract named {name}, which skerry would not read. Name it CONTRACT.")
+    return contract
 
 
 def refuse_near_misses(module: ModuleType, task_name: str) -> None:
@@ -50,34 +53,6 @@ def refuse_near_misses(module: ModuleType, task_name: str) -> None:
                 f"{task_name} defines {name}, which skerry would never call. Rename it to {missing[near[0]]}, "
                 "or begin its name with an underscore if it is meant for something else."
             )
-
-
-def as_loss(given: Callable[..., Tensor], task_name: str) -> Loss:
-    """A task's `loss` takes (model, batch), or (outputs, labels) as those of torch.nn do."""
-    is_module = isinstance(given, nn.Module)
-    if isinstance(given, nn.Module) and any(parameter.requires_grad for parameter in given.parameters()):
-        raise BadInput(f"{task_name}: loss has weights of its own, which would never train. Make them the model's.")
-    names = list(inspect.signature(given.forward if isinstance(given, nn.Module) else given).parameters)[:2]
-    on_outputs = names[1:] != ["batch"] and bool(names and _TAKES_OUTPUTS.fullmatch(names[0]))
-    if not (on_outputs or (is_module and not any(map(_TAKES_A_MODEL.fullmatch, names)))):
-        return given
-
-    def loss(model: nn.Module, batch: Any) -> Tensor:
-        if (parts := split(batch)) is None:
-            raise BadInput(f"{task_name}: a row is not (features, label). Define loss(model, batch) as a function.")
-        inputs, targets = parts
-        outputs = model(*inputs)
-        if isinstance(given, nn.Module):
-            given.to(targets.device)
-        if isinstance(outputs, Tensor) and outputs.numel() == targets.numel():
-            if not line_up(outputs, targets):
-                shapes = f"{list(outputs.shape[1:])} for a row, whose targets have the shape {list(targets.shape[1:])}"
-                raise BadInput(f"{task_name}: the model returns {shapes}. Return the targets' shape.")
-            outputs = widened(outputs)  # half precision would round the targets
-            targets = targets.reshape(outputs.shape).to(outputs.dtype)  # or a column would broadcast against a row
-        return given(outputs, targets)
-
-    return loss
 
 
 def _unused_functions(module: ModuleType) -> list[str]:

@@ -20,19 +20,22 @@ from torch.optim import Optimizer
 from torch.utils.data import TensorDataset
 
 from skerry.data import agreement
-from skerry.data.batches import Data, Rows, as_data, shuffled, unguarded
+from skerry.data.batches import Data, Rows, as_data, for_model, shuffled, some_rows, unguarded
 from skerry.data.devices import on_host, tolerated
 from skerry.data.names import names_into
 from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.class_shares import FleetMix
-from skerry.formats.lineage import Names
+from skerry.formats.lineage import Names, Predicts
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
+from skerry.tasks.checks.losses import arguments_refusal, unstated_refusal
+from skerry.tasks.contract import only_pairs
 from skerry.tasks.conversion import within_standardized
+from skerry.tasks.defaults import Criterion, UnclearKind, default_kind, is_from_files, sample_batches
 from skerry.tasks.failures import blamed
-from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
+from skerry.tasks.hooks import find_contract, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.targets import Targets
 from skerry.tasks.tracing.rewrites import Projection
@@ -70,11 +73,18 @@ class Task:
             refuse_near_misses(module, name)
         self._folder = Path(module.__file__ or name).parent
         self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
-        loss = self._hook("loss")
-        self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name), {})
+        self.contract = find_contract(module, name)
+        self.kind: Predicts | None = self.contract.predicts.kind if self.contract.predicts else None  # None if open
+        self.kind_source = "its contract"
+        self.own_rows: Callable[[], Data] | None = None  # of a site whose plan has left the kind open
+        self.decides_for_all = True  # it does not at such a site
+        self.loss: Loss | None = None
+        self.has_opaque_loss = False  # nothing but a contract can say what that loss takes the outputs for
+        if (loss := self._hook("loss")) is not None:
+            self._take_loss(loss)
+        elif self.kind == "other":
+            raise BadInput(f"{name} predicts Other(), which has no default loss. Define loss(model, batch).")
         self.project: Callable[[nn.Module], object] | None = self._hook("project")
-        self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
-        self.has_metric = False  # whether the fleet file names one
         self.is_balanced = False  # that metric counts all classes alike, and the loss is skerry's, which must do so too
         self.has_any_class_anywhere = getattr(module, "ANY_CLASS_ANYWHERE", False)  # see `whole.class_mix`
         if self.has_any_class_anywhere not in (True, False):
@@ -82,12 +92,33 @@ class Task:
         self.fleet_mix: Callable[[], FleetMix] = FleetMix  # known once the fleet has trained
         self.names: list[Names] = []  # of the tables that it has asked `read_rows` for so far
         self.shapes: list[tuple[int, ...]] = []  # of a row's parts, once it has returned arrays
-        self.targets = Targets(self.build_model, self.loss)
+        self.targets = Targets(self.build_model, lambda: self.meaning)
         self._types = BatchTypes(self._trial)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 
+    def _take_loss(self, loss: Callable[..., Tensor]) -> None:
+        if refusal := arguments_refusal(loss, self.name, gets_outputs=Criterion.is_one(loss)):
+            raise refusal
+        implied: Predicts | None = None
+        if Criterion.is_one(loss):
+            loss = criterion = Criterion(loss, self.contract, self.name)
+            self.contract, implied = criterion.contract, criterion.kind
+        elif not self.contract.has_split:
+            self.contract = replace(self.contract, split=only_pairs)
+        self.loss, self.has_opaque_loss = partial(within_standardized, loss, self.contract), implied is None
+        if not self.kind and (implied or self._hook("metrics")):
+            self.kind, self.kind_source = implied or "other", "its loss" if implied else "its loss and metrics"
+
+    def state_kind(self, kind: Kind | None) -> None:
+        """As `training.loss` in the fleet file does."""
+        if kind and self.kind not in (None, kind) and self.kind_source == "its contract":
+            raise BadInput(
+                f'training.loss is "{kind}", but the contract of {self.name} predicts {self.kind}. Delete it.'
+            )
+        if kind:
+            self.kind, self.kind_source = kind, "training.loss"
+
     def aim_at(self, metric: Metric | None) -> None:
-        self.has_metric = metric is not None
         self.is_balanced = metric is not None and metric.name == "balanced_accuracy" and self.loss is None
 
     def build_model(self) -> nn.Module:
@@ -100,8 +131,41 @@ class Task:
             Projection(self.project).attach(model)
         return model
 
+    @property
+    def meaning(self) -> Objective:
+        """As far as it is known without any rows."""
+        return Objective(None if self.kind == "other" else self.kind, self.loss, self.contract)
+
     def objective(self, model: nn.Module, data: Data) -> Objective:
-        return replace(Objective.of(self.loss, model, data, self.kind), is_declared=self.has_metric)
+        """If the kind is still open, these rows settle it, or the task is refused."""
+        if self.kind is None:
+            if self.has_opaque_loss and self.loss:
+                raise unstated_refusal(self.loss, self.contract, model, some_rows(data, model), self.name)
+            self._settle_kind(model, sample_batches(data), by_types=is_from_files(data))
+        return self.meaning
+
+    def objective_for(self, batch: Any) -> Objective:
+        """For whoever has only a batch."""
+        if self.kind is None:
+            with random_state_kept():
+                model = self.build_model()
+            if self.has_opaque_loss and self.loss:
+                raise unstated_refusal(self.loss, self.contract, model, for_model(batch, model), self.name)
+            self._settle_kind(model, [batch], by_types=False)
+        return self.meaning
+
+    def _settle_kind(self, model: nn.Module, batches: Iterable[Any], *, by_types: bool) -> None:
+        found = partial(
+            default_kind, self.contract, model, place=f"{self.name}: the data", is_for_all=self.decides_for_all
+        )
+        try:
+            kind = found(batches, by_types=by_types)
+        except UnclearKind:
+            if self.own_rows is None:
+                raise
+            with random_state_kept():
+                kind = found(sample_batches(data := self.own_rows()), by_types=is_from_files(data))
+        self.kind, self.kind_source = kind, "its rows"
 
     def site_data(self, site: SiteInfo) -> Data:
         with agreement.reading_for(site.name, site.data):
@@ -150,7 +214,8 @@ class Task:
         with self.blamed(doing):
             arrays = self._narrowed(given, data) if torch.float64 in types_in(given) else list(given)
         labels = arrays[-1]
-        if self.kind == "classes" and len(arrays) == 2 and labels.is_floating_point() and labels.equal(labels.round()):
+        are_classes = self.kind == "classes" and len(arrays) == 2 and not self.contract.has_split
+        if are_classes and labels.is_floating_point() and labels.equal(labels.round()):
             arrays[1] = labels.long()
         is_same = all(map(is_, arrays, given))
         return data if is_same else as_data(tuple(arrays), doing, self._hook("collate"), self._takes_gaps)
@@ -170,10 +235,11 @@ class Task:
         """Whether a model of its own, on the CPU, gets a gradient from a batch."""
         with random_state_kept():
             model = self.build_model().cpu()
+        objective = self.meaning if self.contract.predicts else Objective(None, self.loss, self.contract)
 
         def trains(batch: Any) -> bool:
             with tolerated(), random_state_kept(), torch.enable_grad(), on_host():
-                loss = Objective(None, self.loss).loss(model, typed_for(batch, model) if finite else batch)
+                loss = objective.loss(model, typed_for(batch, model) if finite else batch)
                 torch.autograd.backward(loss)
                 gradients = (p.grad.to_dense() for p in model.parameters() if p.grad is not None)
                 return not finite or all(each.isfinite().all() for each in (loss, *gradients))
@@ -184,7 +250,7 @@ class Task:
 
 def fleets_task(fleet: Fleet) -> Task:
     task = load_task(fleet.run.task)
-    task.kind = fleet.training.loss
+    task.state_kind(fleet.training.loss)
     task.aim_at(fleet.training.headline)
     task.targets.real = fleet.training.target_range
     return task

@@ -21,12 +21,14 @@ from torch.overrides import TorchFunctionMode
 
 from skerry.data.batches import Data, for_model, shuffled
 from skerry.data.devices import tolerated
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.lineage import Form, Names
+from skerry.tasks.checks.losses import unstated_refusal
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
 from skerry.tasks.data_check import check_fleets_rows
+from skerry.tasks.defaults import UnclearKind
 from skerry.tasks.lineage.fingerprint import Inputs, fingerprint_of, made_up_state
 from skerry.tasks.lineage.inheritance import Heir, check_columns
 from skerry.tasks.lineage.parent import Parent, layer_of, new_columns
@@ -64,6 +66,9 @@ def initial_model(
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
     twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
+    _settle_kind(task, twin, reversed(sources))
+    if parent:
+        _check_contract_goes_on(task, parent)
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
@@ -98,6 +103,46 @@ def initial_model(
         load_state(convert(model, layout), state)
     readings_of(model).has_real_targets = task.targets.real is not None
     return model
+
+
+def _settle_kind(task: Task, model: nn.Module, sources: Iterable[Callable[[], Data | None]]) -> None:
+    """By the first of these rows that show it. It stays open if none can be read here."""
+    unclear = None
+    for read in sources if task.kind is None else ():
+        data = None
+        with suppress(BadInput, RunFailed), random_state_kept():
+            data = read()
+        try:
+            if data is not None:
+                task.objective(model, data)
+                return
+        except UnclearKind as error:
+            unclear = error
+        except BadInput:
+            raise
+        except Exception:  # each site says what else is wrong with its rows
+            continue
+    if task.kind is None and task.has_opaque_loss and task.loss:
+        raise unstated_refusal(task.loss, task.contract, model, None, task.name)
+    if unclear:
+        raise unclear
+
+
+def _check_contract_goes_on(task: Task, parent: Parent) -> None:
+    if parent.has_classes and task.kind == "other" and not task.contract.predicts:
+        raise BadInput(
+            f"init_from: {parent.name} predicts classes or flags, but {task.name} does not say where its labels are, "
+            "so it could forget some. Add CONTRACT = skerry.Contract(predicts=skerry.Classes()), with a split and "
+            "outputs if its rows need them. To go on without that protection, write Other() in place of Classes()."
+        )
+    ours, theirs = task.contract.names, parent.form.outputs
+    if len(ours) >= len(theirs) and (
+        moved := [name for at, name in enumerate(theirs) if name in ours and ours[at] != name]
+    ):
+        raise BadInput(
+            f'init_from: "{moved[0]}" is another output of {parent.name} than of this task. '
+            f"Keep the parent's order, and put new ones last: {list(theirs)}."
+        )
 
 
 def parent_of(unconverted: nn.Module, init_from: str | Path | None) -> Parent | None:
@@ -161,6 +206,7 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
     with random_state_kept(), modes_kept(model):
         check_modes_keep_weights(build_seeded(task, 0))
         form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
+        form = replace(form, predicts=task.kind or "open", outputs=task.contract.names)
     load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 

@@ -8,7 +8,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
-from skerry.tasks.objective import Objective, split
+from skerry.tasks.objective import Objective, line_up
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept, random_state_kept
 
@@ -19,13 +19,15 @@ WIDER = 3.0  # times the spread of any target that counts in full
 
 def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
     """Not if it likes half or twice the targets as well as those, as a hinge does, or one that rescales them."""
-    if objective.kind != "quantities" or objective.own_loss is None:
+    if objective.kind is not None:
         return True
     with tolerated():
-        arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+        arguments, _, targets = Objective(None).parts(batch := for_model(batch, model))
         if arguments[0] is not targets and not targets.nan_to_num(0, 0, 0).any():
             batch = [*arguments, targets := torch.full_like(targets, MADE_UP_TARGET)]
         outputs = model(*arguments)
+        if not line_up(outputs, targets):
+            return True
         right = torch.empty_like(outputs).copy_(targets.reshape(outputs.shape)).nan_to_num(0, 0, 0)
         best, *others = (loss_if(factor * right, objective, model, batch).item() for factor in (1, 0.5, 2))
         return not (min(others) <= best and max(others) != min(*others, best))  # it may not call the model at all
@@ -47,7 +49,7 @@ def has_units(objective: Objective, model: nn.Module, batch: Any) -> bool:
         return torch.autograd.grad(loss, tried)[0].view_as(targets).abs() * targets.numel()
 
     with tolerated():
-        arguments, given = split(for_model(batch, model))  # type: ignore[misc]
+        arguments, _, given = Objective(None).parts(for_model(batch, model))
         shape, raw = model(*arguments).shape, given[:, None] if given.ndim == 1 else given
         others = [each for each in range(raw.ndim) if each != raw.ndim + axis]
         centres = raw.nanmean(others, keepdim=True)

@@ -9,22 +9,18 @@ MOST_RANKED = 4096  # outputs of a row
 FINENESS = 14  # a bin is 0.14 wide at even odds and 0.4 at 1 in 150, and the last begins at log odds of 90
 
 
-def class_ranks(outputs: Tensor, axis: int) -> Tensor | None:
-    """By row, value and class. The outputs are logits, chances, or their logarithms."""
-    if outputs.shape[1:].numel() > MOST_RANKED:
+def class_ranks(logits: Tensor) -> Tensor | None:
+    """By row, value and class."""
+    if logits.shape[1:].numel() > MOST_RANKED:
         return None
-    scores = outputs.float().movedim(axis, -1)
-    are_chances = (scores >= 0).all() and ((scores.sum(-1) - 1).abs() < 0.01).all()
-    scores = scores.clamp(min=1e-38).log() if are_chances else scores
+    scores = logits.float()
     logs, top = scores.log_softmax(-1), scores.argmax(-1, keepdim=True)
     rest = logs.scatter(-1, top, -torch.inf).logsumexp(-1, keepdim=True)  # a chance near 1 would round to it
     return _binned(logs - (-logs.exp()).log1p().scatter(-1, top, rest))
 
 
-def flag_ranks(outputs: Tensor, *, are_logits: bool) -> Tensor | None:
-    if outputs.shape[1:].numel() > MOST_RANKED:
-        return None
-    return _binned(outputs.float() if are_logits else outputs.double().clamp(0, 1).logit())
+def flag_ranks(logits: Tensor) -> Tensor | None:
+    return None if logits.shape[1:].numel() > MOST_RANKED else _binned(logits.float())
 
 
 def _binned(log_odds: Tensor) -> Tensor:

@@ -13,20 +13,18 @@ from msgspec import to_builtins
 from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED, Data, for_model, row_count, unguarded
-from skerry.data.devices import host_copy, ranges_checked, tolerated
+from skerry.data.devices import host_copy, tolerated
 from skerry.data.types import widened
 from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
 from skerry.formats.score import BREACH, TALLY, Metric, headline, numbers
 from skerry.formats.tally import MOST_POOLED, Tally
-from skerry.tasks.comparisons import Compared
-from skerry.tasks.counting import are_known, hiding_rows, sparse_columns
+from skerry.tasks.counting import hiding_rows, sparse_columns
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, class_axis, compared, evaluated, split
+from skerry.tasks.objective import Objective, are_known
 from skerry.tasks.projection import breach
 from skerry.tasks.ranks import class_ranks, flag_ranks
-from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
@@ -50,7 +48,8 @@ def score(task: Task, model: nn.Module, data: Data, least_rows: int = 1) -> Scor
     fewer than `least_rows` of them have is left out, or else `rows` are only those.
     """
     with evaluating(model), task.blamed("scoring the model"):
-        tally, rows = _tally(task.objective(model, data), model, data)
+        objective = task.objective(model, data)
+        tally, rows = _tally(objective, model, data)
         if tally and tally.kind == "quantities":
             sparse, fewest = sparse_columns(tally.sums[0], least_rows)
             tally = Tally(tally.kind, np.where(sparse, 0, tally.sums).tolist())
@@ -60,11 +59,11 @@ def score(task: Task, model: nn.Module, data: Data, least_rows: int = 1) -> Scor
             scores[TALLY] = to_builtins(tally)
         if task.metrics is not None:  # they are written for rows on the CPU, and may never have met a GPU
             scores |= _numbers(task.metrics(host_copy(model), unguarded(data)), task)
-        scores = (scores or _own_loss(task, model, data)) | ({BREACH: share} if (share := breach(model)) else {})
+        scores = (scores or _own_loss(objective, model, data)) | ({BREACH: share} if (share := breach(model)) else {})
         if not tally:
             rows = scores.get("rows", row_count(data))
             with tolerated():  # a task's own metrics may take rows that make no batch
-                rows = hiding_rows(rows, data, model, task.loss, least_rows) if least_rows > 1 else rows
+                rows = hiding_rows(rows, data, objective, least_rows) if least_rows > 1 else rows
         return {"rows": rows} | scores | {"rows": rows}
 
 
@@ -84,64 +83,23 @@ def evaluating(model: nn.Module) -> Iterator[None]:
         yield
 
 
-def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
-    return _predicted(objective, model, batch) is not None
-
-
 def predictions(
     objective: Objective, model: nn.Module, batches: Iterable[Any], *, ranked: bool = False
 ) -> list[Prediction]:
-    """Empty unless it is known for every batch what the outputs mean."""
-    found = [_predicted(objective, model, batch, ranked=ranked) for batch in batches]
-    return [*filter(None, found)] if all(found) else []
+    """Empty unless the contract says what the outputs mean."""
+    parts = (objective.parts(for_model(batch, model)) for batch in (batches if objective.kind else ()))
+    return [prediction(objective, objective.outputs(model, each), each.targets, ranked=ranked) for each in parts]
 
 
-def prediction(
-    objective: Objective, outputs: Tensor, targets: Tensor, seen: Compared, *, ranked: bool = True
-) -> Prediction:
-    outputs, targets, rows = widened(outputs.detach().cpu()), targets.cpu(), len(targets)
-    gaps = torch.tensor(False) if seen.ignored is None else seen.ignored.reshape(rows, -1)
-    if (axis := seen.axis or class_axis(outputs, targets, objective.classes_first)) is not None:
-        labels = targets.reshape(rows, -1).long().masked_fill(gaps, IGNORED)
-        ranks = class_ranks(outputs, axis) if ranked else None
-        return Prediction(outputs.argmax(axis).reshape(rows, -1), labels, outputs.shape[axis], ranks)
-    ranks = flag_ranks(outputs, are_logits=seen.are_logits) if ranked and objective.kind == "flags" else None
-    if objective.kind == "flags":
-        outputs = outputs > (0 if seen.are_logits else 0.5)
-    elif seen.are_logits:
-        outputs = outputs.sigmoid()
-    wanted = targets.reshape(rows, -1).double().masked_fill(gaps, torch.nan)
-    return Prediction(outputs.reshape(rows, -1).double(), wanted, ranks=ranks)
-
-
-def _predicted(objective: Objective, model: nn.Module, batch: Any, *, ranked: bool = False) -> Prediction | None:
-    arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
-    usual = Compared(are_logits=objective.kind == "flags" and not objective.gives_chances)
-    if objective.own_loss is None:
-        with ranges_checked(model):
-            return prediction(objective, model(*arguments), targets, usual, ranked=ranked)
-    outputs, seen = compared(objective.own_loss, model, batch)
-    if seen or not objective.is_declared:
-        return seen and prediction(objective, outputs, targets, seen, ranked=ranked)
-    guessed = prediction(objective, outputs, targets, usual, ranked=ranked)
-    return None if _overlooks_errors(objective, model, batch, guessed) else guessed
-
-
-def _overlooks_errors(objective: Objective, model: nn.Module, batch: Any, guessed: Prediction) -> bool:
-    """Whether some wrong guess gets no gradient, as where the loss masks or shifts its targets."""
-    calls: list[Tensor] = []
-
-    def tapped(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
-        calls.append(outputs.detach().requires_grad_())
-        return calls[-1].clone()
-
-    inner = model.model if isinstance(model, Standardized) else model
-    with tolerated(), torch.enable_grad(), inner.register_forward_hook(tapped):
-        is_used = torch.autograd.grad(objective.loss(model, batch), calls)[0].cpu() != 0
-        is_used = is_used.any(1 if objective.classes_first else -1) if guessed.classes else is_used
-        is_known = guessed.targets != IGNORED if guessed.classes else guessed.targets.isfinite()
-        return bool((is_known & (guessed.guesses != guessed.targets) & ~is_used.reshape(is_known.shape)).any())
-    return True
+def prediction(objective: Objective, outputs: Tensor, targets: Tensor, *, ranked: bool = True) -> Prediction:
+    outputs, targets, rows = widened(outputs.detach().cpu()), targets.cpu().reshape(len(targets), -1), len(targets)
+    if objective.kind == "classes":
+        ranks = class_ranks(outputs) if ranked else None
+        return Prediction(outputs.argmax(-1).reshape(rows, -1), targets.long(), outputs.shape[-1], ranks)
+    if objective.kind == "flags":  # which may have been smoothed
+        ranks = flag_ranks(outputs) if ranked else None
+        return Prediction((outputs > 0).reshape(rows, -1).double(), targets.double().round(), ranks=ranks)
+    return Prediction(outputs.reshape(rows, -1).double(), targets.double())
 
 
 def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> Tally:
@@ -160,21 +118,22 @@ def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> 
 
 def _tally(objective: Objective, model: nn.Module, data: Data) -> tuple[Tally | None, int]:
     """With the number of rows that have a target."""
+    if not objective.kind:
+        return None, 0
     tallies, rows = [], 0
     for count, batch in counted(data, BATCH_ROWS):
-        if not (objective.kind and (guessed := _predicted(objective, model, batch))):
-            return None, 0
+        (guessed,) = predictions(objective, model, [batch])
         tallies.append(tally_of(objective.kind, *guessed[:3]))
         rows += round(count * float(are_known(guessed.targets).any(1).double().mean()))
     return reduce(add, tallies), rows
 
 
-def _own_loss(task: Task, model: nn.Module, data: Data) -> Scores:
+def _own_loss(objective: Objective, model: nn.Module, data: Data) -> Scores:
     """Empty if the loss exists only for rows of the training data's form."""
     total, rows = 0.0, 0
     with tolerated():
         for count, batch in counted(data, BATCH_ROWS):
-            total += count * evaluated(Objective(None, task.loss).loss, model, for_model(batch, model))
+            total += count * objective.evaluated(model, for_model(batch, model))
             rows += count
         return {"rows": rows, "loss": total / rows}
     return {}

@@ -6,71 +6,52 @@ No statistic tells a faulty target from a rare and real one, so the user must sa
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import cached_property, partial
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, Rows, for_model, take
-from skerry.data.devices import on_host
+from skerry.data.devices import on_host, tolerated
 from skerry.data.nested import with_parts
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.formats.target_range import LINE_TO_ADD, TargetRange
-from skerry.tasks.objective import Loss, Objective, split
-from skerry.tasks.roles import place_of_targets, roles, slopes
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.meter import MOST_COLUMNS, TRIMMED, Flags, Meter, Range, Sample, Values, are_codes
 from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place, with_tensors
-from skerry.tasks.undo import random_state_kept
-
-T = TypeVar("T")
+from skerry.tasks.undo import buffers_kept, random_state_kept
 
 LEAST_FAR_ROWS, LEAST_FAR_SHARE = 3, 0.001  # fewer do not stop a site that is training: clipping absorbs them
 WHOLE_BATCH = 16  # values, from which a batch has a range of its own
 MANY_TARGETS = 8
-SMALL_LABEL = 255  # up to here, whole numbers are taken for classes without a trial of the loss
 MASKED_BATCHES = 8  # a loss that has masked the far targets of so many is taken to mask all
 
 
 class Targets:
-    """`loss` is None for the default one."""
+    """`meaning` gives the task's objective, whose kind may still be open."""
 
-    def __init__(self, build_model: Callable[[], nn.Module], loss: Loss | None, real: TargetRange = None) -> None:
-        self._build_model, self.real = build_model, real
-        self._loss, self._places = loss or Objective(None).loss, dict[int, int | None]()
-        self._are_amounts = None if loss else False  # the default loss goes by the targets' type
+    def __init__(
+        self, build_model: Callable[[], nn.Module], meaning: Callable[[], Objective], real: TargetRange = None
+    ) -> None:
+        self._build_model, self.meaning, self.real = build_model, meaning, real
 
     @property
     def has_limits(self) -> bool:
         return isinstance(self.real, tuple)
 
     def place_in(self, batch: Any) -> int | None:
-        """A pair ends with its targets, and features alone are their own. Otherwise the loss must show the place."""
-        if (count := len(tensors_by_place(batch))) == 1 or (count == 2 and split(batch) is not None):
-            return -1
-        if count not in self._places:
-            self._places[count] = self._tried(place_of_targets, batch)
-        return self._places[count]
-
-    def as_floats(self, batch: Any) -> Any:
-        """The batch, with floats for targets that are whole numbers, if the loss takes those for amounts."""
-        tensors = tensors_by_place(batch)
-        if self._are_amounts is False or len(tensors) != 2 or list(floats_by_place(batch)) != [-2]:
-            return batch
-        floated = with_tensors(batch, {-1: (amounts := tensors[-1].float())})
-        if self._are_amounts is None and (amounts.abs() > SMALL_LABEL).any():
-            self._are_amounts = (found := self.slopes(floated, -1)) is not None and bool(found.any())
-        return floated if self._are_amounts else batch
+        return self.meaning().contract.place_of_targets(batch)
 
     def outside(self, batch: Any) -> Tensor:
         """Whether each row has a target outside the limits. NaN and infinity are gaps, which a loss may mask."""
-        if (place := self.place_in(batch)) is None:
+        if (parts := self.meaning().split(batch)) is None:
             raise BadInput(
-                "training.target_range is set, but no tensor of a batch is plainly the targets. Give batches of "
-                "(features, targets), or a loss(model, batch) that subtracts the targets from the outputs."
+                "training.target_range is set, but a row is not (features, targets). Say where the targets are in the "
+                'task\'s contract, as with split=lambda batch: (batch["x"], batch["y"]).'
             )
-        targets = tensors_by_place(batch)[place].detach().cpu()
+        targets = parts.targets.detach().cpu()
         targets = targets.reshape(len(targets), -1, targets.shape[-1] if targets.ndim > 1 else 1)
         low, high = torch.tensor(self.real, dtype=targets.dtype if targets.is_floating_point() else torch.float64).T
         if len(low) not in (1, targets.shape[-1]):
@@ -109,14 +90,21 @@ class Targets:
 
     def unused(self, batch: Any) -> set[int]:
         """The places of the floats that the loss makes no use of."""
-        return {at for at, uses in self._tried(roles, batch).items() if not uses}
+        return {at for at in floats_by_place(batch) if (found := self._slopes(batch, at)) and found[0] is None}
 
     def slopes(self, batch: Any, place: int) -> Tensor | None:
-        return self._tried(partial(slopes, place=place), batch)
+        """Of the loss by each value of one tensor. They are 0 where it is masked, and None if autograd cannot tell."""
+        return next(iter(self._slopes(batch, place)), None)
 
-    def _tried(self, trial: Callable[[Loss, nn.Module, Any], T], batch: Any) -> T:
-        with on_host():
-            return trial(self._loss, self._model, for_model(batch, self._model))
+    def _slopes(self, batch: Any, place: int) -> tuple[Tensor | None, ...]:
+        with tolerated(), on_host(), torch.inference_mode(False), torch.enable_grad(), random_state_kept():
+            batch = for_model(with_tensors(batch, {place: _as_floats(tensors_by_place(batch)[place])}), self._model)
+            copies = {at: each.detach().clone() for at, each in floats_by_place(batch).items()}
+            source = copies[place].requires_grad_()
+            with buffers_kept(self._model):
+                loss = self.meaning().loss(self._model, with_tensors(batch, copies | {place: source.clone()}))
+            return torch.autograd.grad(loss, source, allow_unused=True)
+        return ()
 
     @cached_property
     def _model(self) -> nn.Module:
@@ -137,7 +125,7 @@ class FarTargets:
         self._sample: Sample | None = None
         self._range: Range | None = None
         self._ranged_rows = 0
-        for values in map(self._values, map(self._as_floats, usual)):
+        for values in map(self._values, usual):
             if values is not None:
                 self._take(values)
 
@@ -148,10 +136,12 @@ class FarTargets:
     def refusal(self, site: str) -> BadInput:
         found = f"{self.far_rows:,} of the {self.rows:,} rows that were read at {site} have a target"
         rest = f"far from the others. Faulty ones would ruin the model. {LINE_TO_ADD}."
+        if self.targets.meaning().kind:
+            rest += " If one value stands for a missing target, give it to the contract: Quantities(missing=...)."
         return QuotingError(f"{found}, such as {self.example:.7g}, that is {rest}", f"{found} that is {rest}")
 
     def see(self, batch: Any) -> None:
-        if (values := self._values(batch := self._as_floats(batch))) is None:
+        if (values := self._values(batch)) is None:
             return
         far, self.rows = self._take(values), self.rows + len(values)
         if far.any() and len(rows := values.reshape(-1, far.shape[1]).numpy()) >= WHOLE_BATCH:
@@ -159,9 +149,9 @@ class FarTargets:
                 rows
             )  # a log in order of time may have entered a new state
         cells = torch.from_numpy(far).view(values.shape)
-        if cells.any() and not self.far_rows:
-            found = self.targets.slopes(batch, self.targets.place_in(batch) or -1)
-            cells &= True if found is None else found != 0
+        if cells.any() and not self.far_rows and (meaning := self.targets.meaning()).own_loss and not meaning.kind:
+            found = None if (place := self.targets.place_in(batch)) is None else self.targets.slopes(batch, place)
+            cells &= meaning.targets(batch).is_floating_point() if found is None else (found != 0).view(cells.shape)
             self._masked_batches += not cells.any()
         if cells.any():
             self.far_rows += int(cells.reshape(len(cells), -1).any(1).sum())
@@ -174,16 +164,19 @@ class FarTargets:
             self.rows, self.far_rows = len(rows), round(far[column] * len(rows))
             self.example = float(rows[Range.of(rows).far(rows)][0])
 
-    def _as_floats(self, batch: Any) -> Any:
-        return self.targets.as_floats(batch) if self.targets.real is None else batch
-
     def _values(self, batch: Any) -> Tensor | None:
-        if self.targets.real is not None or self._masked_batches >= MASKED_BATCHES:
+        meaning = self.targets.meaning()
+        if (
+            self.targets.real is not None
+            or self._masked_batches >= MASKED_BATCHES
+            or meaning.kind in ("classes", "flags")
+        ):
             return None
-        if not (floats := floats_by_place(batch)) or (len(floats) == 1 and -1 not in floats):  # it has class labels
+        if (parts := meaning.split(batch)) is None or (values := parts.targets).layout != torch.strided:
             return None
-        values = floats.get(self.targets.place_in(batch) or 0)
-        return None if values is None else values.detach().float().cpu()
+        may_be_amounts = values.is_floating_point() or meaning.own_loss is not None
+        is_plain = values.ndim and not values.is_nested and values.numel()
+        return values.detach().float().cpu() if may_be_amounts and is_plain else None
 
     def _take(self, values: Tensor) -> Flags:
         """Which are far. The range is found anew when the rows have doubled, and before any value counts as far."""
@@ -194,6 +187,10 @@ class FarTargets:
         if self._range is None or self._sample.seen >= 2 * self._ranged_rows or self._range.far(rows).any():
             self._range, self._ranged_rows = _range_of(self._sample.rows, self._trimmed), self._sample.seen
         return self._range.far(rows)
+
+
+def _as_floats(values: Tensor) -> Tensor:
+    return values if values.is_floating_point() else values.float()
 
 
 def _range_of(rows: Values, trimmed: float) -> Range:

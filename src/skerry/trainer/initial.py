@@ -15,7 +15,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, converted_for, readings_of, release
-from skerry.tasks.loading import Task, load_task
+from skerry.tasks.loading import SiteInfo, Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.probe import difference
@@ -26,15 +26,37 @@ from skerry.tensors.state import State, state_digest
 _ADVICE = "Use the model that the run was planned with, or provision the run again."
 
 
+def site_info(bundle: Bundle) -> SiteInfo:
+    """In a salvage, the site keeps its place in the stuck run, and so its rows and those that it withheld."""
+    stuck = bundle.settings.stuck
+    index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
+    return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
+
+
 def site_task(bundle: Bundle) -> Task:
-    """Its `kind` is what the fleet file says, or else what the fleet has decided so far."""
+    """With the kind of targets that the plan has taken, unless the task states its own."""
     bundle.check_task()
     task = load_task(bundle.task, check_names=False)
-    decided = Record(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets, bundle.trained_stamp).read()
-    task.kind = bundle.plan.training.loss or (decided or {}).get("kind")
+    task.state_kind(bundle.plan.training.loss)
+    if task.kind is None:
+        _take_planned_kind(bundle, task)
     task.targets.real, task.fleet_mix = bundle.settings.target_range, partial(_fleet_mix, bundle)
     task.aim_at(bundle.plan.training.metric)
     return task
+
+
+def _take_planned_kind(bundle: Bundle, task: Task) -> None:
+    layout = bundle.plan.layout
+    planned = layout.form.predicts if layout.form else None
+    task.own_rows, task.decides_for_all = partial(task.site_data, site_info(bundle)), planned is None
+    if planned is not None:
+        task.kind, task.kind_source = bundle.plan.kind, "the plan"
+    elif task.has_opaque_loss and not layout.inheritance.has_classes:  # a run that 0.12.0 or an earlier release began
+        task.kind = "other"
+    else:  # whose sites voted
+        folder = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
+        task.kind = (Record(folder.targets, bundle.trained_stamp).read() or {}).get("kind")
+        task.has_opaque_loss = False
 
 
 def _fleet_mix(bundle: Bundle) -> FleetMix:

@@ -13,7 +13,7 @@ from safetensors import SafetensorError
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
-from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
+from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.devices import FAILED_ASSERTION
 from skerry.data.skipping import GuardedStream
 from skerry.data.usable import RowsGone, RowWatch, begins_anew, usable_rows
@@ -90,12 +90,19 @@ def train(bundle: Bundle, device: str) -> None:
         )
         del sample
         pretrained = bundle.settings.parent is not None
-        counts = label_counts(data) if objective.kind == "classes" else None
+        counts = objective.class_counts(data)
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
             rows = usable_rows(data)
-        rows = hiding_rows(rows, data, model, task.loss, plan.training.least_rows)
+        rows = hiding_rows(rows, data, objective, plan.training.least_rows)
         recipe = Recipe(
-            model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
+            model,
+            counts,
+            task.build_optimizer,
+            objective.recipe_loss,
+            len(plan.sites),
+            pretrained,
+            plan.learning,
+            task.contract,
         )
         if task.is_balanced:
             recipe.balance(objective)
@@ -105,7 +112,7 @@ def train(bundle: Bundle, device: str) -> None:
     data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])
     with _recounting(bundle), join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
-        if run.await_rows(partial(_count_rows, task, bundle, model)):
+        if run.await_rows(partial(_count_rows, task, bundle)):
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
@@ -131,10 +138,10 @@ def train(bundle: Bundle, device: str) -> None:
                 stepper.update(run.progress)
 
 
-def _count_rows(task: Task, bundle: Bundle, model: torch.nn.Module) -> int:
+def _count_rows(task: Task, bundle: Bundle) -> int:
     with _reading_data():
         data = task.site_data(site_info(bundle))
-        return hiding_rows(_usable_rows(bundle, data), data, model, task.loss, bundle.plan.training.least_rows)
+        return hiding_rows(_usable_rows(bundle, data), data, task.meaning, bundle.plan.training.least_rows)
 
 
 def _usable_rows(bundle: Bundle, data: Data) -> int:

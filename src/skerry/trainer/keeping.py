@@ -12,6 +12,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from skerry.fleet.bundle import Bundle
 from skerry.learning.retention.keeper import Keeper, add_gradient, keep, let_go
 from skerry.tasks.failures import describe_error
+from skerry.tasks.undo import random_state_kept
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.optimizers import Call, parameters_of
 
@@ -24,7 +25,11 @@ def classes_kept(
     if bundle.plan.parent is None or bundle.plan.training.loss == "quantities":
         yield {}
         return
-    keeper = keep(model, lambda: build_model(bundle, site_task(bundle)), rows, len(bundle.plan.sites), bundle.index)
+    with random_state_kept():
+        task = site_task(bundle)
+    keeper = keep(
+        model, partial(build_model, bundle, task), task.objective_for, rows, len(bundle.plan.sites), bundle.index
+    )
     keeper.on_error = lambda error: on_problem(
         f"it cannot keep classes that have no rows in this run, and may unlearn them: {describe_error(error)}"
     )

@@ -10,8 +10,12 @@ from torch.utils.data import Subset, TensorDataset, default_collate
 
 from skerry.data.batches import Table
 from skerry.data.nested import leaves, rows_in
-from skerry.tasks.counting import are_known, labels_in, share_that_counts
+from skerry.tasks.contract import Contract, only_pairs
+from skerry.tasks.counting import labels_in, share_that_counts
+from skerry.tasks.objective import Objective, are_known
 from skerry.trainer.feed import is_plain
+
+_PAIRS = Objective(None, None, Contract(split=only_pairs))
 
 
 class LoopSize:
@@ -49,9 +53,9 @@ class LoopSize:
             self.rows, self._left = None if self._are_enough(self._left - self.withheld_share * items) else 0, items
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
-        if (share := share_that_counts(batch)) < 1:
+        if (share := share_that_counts(batch, _PAIRS)) < 1:
             self._offered = round(share * rows_in(batch))
-            labels = labels_in(batch) if _shows_rows(parts) else None
+            labels = labels_in(batch, _PAIRS) if _shows_rows(parts) else None
             rows = () if labels is None else compress(zip(*parts, strict=True), are_known(labels).any(1))
             self._contents = tuple(map(_content, rows))
             self._left -= rows_in(batch) - self._offered

@@ -28,7 +28,7 @@ from skerry.learning.optimizer import NORMS
 from skerry.learning.recipe import Recipe
 from skerry.tasks.conversion import converted_for, measure_scales, scalers_of
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Loss, Objective, split
+from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.own_losses import aims_at_targets, has_units
 from skerry.tasks.scaling.meter import are_codes
 from skerry.tasks.scaling.readings import Columns, Readings, tensors_by_place, with_tensors
@@ -297,8 +297,8 @@ class _Trials:
                 steps = step
                 break
             recipe.step(batch, progress)
-        judging, parts = self._batches[way][: self._judging], [split(batch) for batch in self._batches[way]]
-        if not self._has_r2 or not parts[0] or not parts[0][1].is_floating_point():
+        judging, parts = self._batches[way][: self._judging], Objective(None).split(self._batches[way][0])
+        if not self._has_r2 or not parts or not parts.targets.is_floating_point():
             merit = 1 - self._loss(way, model) / self._first_loss
         else:
             merit = _r2(model.eval(), judging, self._taught)
@@ -306,7 +306,7 @@ class _Trials:
 
     @cached_property
     def _has_units(self) -> bool:
-        is_plain = self._has_r2 and self._objective.kind == "quantities"
+        is_plain = self._has_r2 and self._objective.kind in ("quantities", None)
         return is_plain and has_units(self._objective, self.models["raw"], self._batches["raw"][0])
 
     @cached_property
@@ -330,7 +330,7 @@ class _Trials:
 def _r2(model: nn.Module, batches: Sequence[Any], taught: Sequence[Tensor]) -> float:
     """Each target is judged by the output that fits it best, since only the loss knows which is meant for it."""
     outputs, targets = [], []
-    for (inputs, wanted), counts in zip(filter(None, map(split, batches)), taught, strict=True):
+    for (inputs, _, wanted), counts in zip(map(Objective(None).parts, batches), taught, strict=True):
         given = [each.detach() for each in floats_in(model(*inputs)) if each.shape[:1] == wanted.shape[:1]]
         outputs.append(torch.cat([each.reshape(len(each), -1) for each in given], 1))
         targets.append(wanted.masked_fill(~counts, math.nan).reshape(len(wanted), -1))

@@ -37,6 +37,7 @@ from skerry.tensors.scales import fold
 from skerry.tensors.state import State
 from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.initial import site_info as site_info
 from skerry.trainer.stored_record import read_record
 from skerry.validation.split import Withholding
 from skerry.whole.contradiction import FEWEST_MEMBERS
@@ -44,13 +45,6 @@ from skerry.whole.contradiction import FEWEST_MEMBERS
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
 SPOTCHECK_SHARE = 0.05  # the most of the training time that they may take
-
-
-def site_info(bundle: Bundle) -> SiteInfo:
-    """In a salvage, the site keeps its place in the stuck run, and so its rows and those that it withheld."""
-    stuck = bundle.settings.stuck
-    index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
-    return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 
 def withholding_of(bundle: Bundle) -> Withholding:

@@ -112,9 +112,9 @@ class Trainee:
     def notes(self) -> list[str]:
         return [*self.left_out.notes(), *self.mixer.scales.notes()]
 
-    def vote(self, *, flags: int = 0, unscaled: bool = False) -> None:
-        """On the fleet's loss and scales. Call it before the first batch."""
-        self._profile = replace(self._profile, flags=flags, unscaled=unscaled)
+    def vote(self, *, unscaled: bool) -> None:
+        """On the fleet's scales. Call it before the first batch."""
+        self._profile = replace(self._profile, unscaled=unscaled)
         self.mixer.scales.vote(self._profile)
 
     @property

@@ -7,7 +7,7 @@ from functools import cache
 import torch
 from torch import nn
 
-from skerry.data.batches import Data, for_model, label_counts, shuffled, shuffled_with_indexes
+from skerry.data.batches import Data, for_model, shuffled, shuffled_with_indexes
 from skerry.learning.recipe import Recipe
 from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
@@ -33,8 +33,8 @@ def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective,
     times_s: list[float] = []
     with task.blamed("a training step"):
         measure_scales(model, objective.loss, [for_model(next(shuffled(data, batch_size, [0])), model)])
-        counts = label_counts(data) if objective.kind == "classes" else None
-        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss)
+        counts = objective.class_counts(data)
+        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, contract=task.contract)
         stepper = Stepper(model, recipe, data)
         batches = shuffled_with_indexes(data, batch_size, [0])
         for _ in range(TIMED_BATCHES):

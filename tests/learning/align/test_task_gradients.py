@@ -85,6 +85,9 @@ def test_passes_use_the_fleets_scales_for_raw_units(tmp_path):
 
 
 PENALTY = """
+import skerry
+CONTRACT = skerry.Contract(skerry.Quantities())
+
 def loss(model, batch):
     assert model.training
     features = batch[0].clone().requires_grad_()

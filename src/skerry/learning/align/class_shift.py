@@ -4,35 +4,28 @@ It has two parts: the fleet's mix of classes, if the metric counts them alike, a
 the task asks for it: see `whole.class_mix`. Both come from rows that train.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from statistics import fmean
-from typing import NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, for_model, label_counts, shuffled
+from skerry.data.batches import Data
 from skerry.data.devices import tolerated
 from skerry.formats.class_shares import FleetMix, Present
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import Objective, class_axis
-from skerry.tasks.scoring import evaluating
+from skerry.tasks.objective import Objective, shifted_outputs
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Floats
 from skerry.whole.class_mix import ClassMix
 
 MOST_WATCHED = 256  # outputs of a batch
-
-
-class _Own(NamedTuple):
-    axis: int  # of the classes, among the outputs'
-    mix: ClassMix
 
 
 class ClassShift:
@@ -61,7 +54,7 @@ class ClassShift:
     def adjust(self, is_wanted: bool, present: Present = ()) -> Floats | None:
         """Outside the passes. Returns the fleet's mix of classes, if the loss is then adjusted towards that."""
         self._is_wanted, self._present, self.is_drawn = is_wanted, present, False
-        return self._own.mix.fleet if not self.trouble and is_wanted and self._own else None
+        return self._own.fleet if not self.trouble and is_wanted and self._own else None
 
     @property
     def present(self) -> Present:
@@ -84,7 +77,7 @@ class ClassShift:
 
     @contextmanager
     def applied(self) -> Iterator[None]:
-        hooks: list[Callable[..., Tensor | None]] = []
+        hooks: list[Callable[[Tensor], Tensor]] = []
         if self._data is None and self.trouble:  # a loop must not meet the error. It sits the pass out
             pass
         elif self._is_wanted and self._own:
@@ -92,23 +85,28 @@ class ClassShift:
         elif self._leanings is not None and self.vote:
             hooks.append(self._watch)
         if not self.is_drawn and self._balanced:
-            hooks.append(partial(_balanced, self._balanced, self._mix.shares))
+            hooks.append(partial(balancing, known=self._mix.shares, are_flags=self._balanced.kind == "flags"))
+        if self._data is not None:
+            with shifted_outputs(self._model, hooks):
+                yield
+            return
         with ExitStack() as undo:
             for hook in hooks:
-                undo.enter_context(self._model.register_forward_hook(hook))
+                undo.enter_context(self._model.register_forward_hook(partial(_on_outputs, hook)))
             yield
 
-    def _watch(self, model: nn.Module, arguments: object, outputs: Tensor) -> None:
+    def _watch(self, outputs: Tensor) -> Tensor:
         assert self._own and self._leanings is not None
         with suppress(Exception):  # a loop may also call its model for other outputs
-            if len(lines := outputs.detach().movedim(self._own.axis, -1).flatten(0, -2)[:MOST_WATCHED]):
-                self._leanings.append(self._own.mix.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
+            if len(lines := outputs.detach().flatten(0, -2)[:MOST_WATCHED]):
+                self._leanings.append(self._own.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
+        return outputs
 
     @cached_property
     def vote(self) -> ClassMix | None:
         """If the task asks. A site that cannot count its classes has no say, and follows the others."""
         with tolerated():
-            return self._own.mix if self._own and self._task.has_any_class_anywhere else None
+            return self._own if self._own and self._task.has_any_class_anywhere else None
         return None
 
     @cached_property
@@ -125,15 +123,13 @@ class ClassShift:
         return np.array(self._mix.shares) if self._balanced else self._mix.expected
 
     @cached_property
-    def _own(self) -> _Own | None:
-        if self._task.loss is not None or not self._fleet.any():
+    def _own(self) -> ClassMix | None:
+        if self._task.loss is not None or (self._data is None and self._task.contract.outputs) or not self._fleet.any():
             return None
-        with evaluating(self._model), random_state_kept():
+        with random_state_kept():
             data = self._task.site_data(self._site) if self._data is None else self._data
-            *features, labels = for_model(next(shuffled(data, 2, [0])), self._model)
-            if (axis := class_axis(self._model(*features), labels)) is None or (own := label_counts(data)) is None:
-                return None
-        return _Own(axis, ClassMix(own.numpy(), self._fleet)) if own.any() else None
+            own = self._task.objective(self._model, data).class_counts(data)
+        return ClassMix(own.numpy(), self._fleet) if own is not None and own.any() else None
 
     @cached_property
     def _balanced(self) -> Objective | None:
@@ -144,16 +140,9 @@ class ClassShift:
         return objective if objective.kind in ("classes", "flags") else None
 
 
-def _without_own_mix(own: _Own, model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
-    shift = torch.from_numpy(own.mix.shift(outputs.shape[own.axis])).to(outputs)
-    return outputs + shift.view(-1, *[1] * (outputs.ndim - 1 - own.axis))
+def _on_outputs(hook: Callable[[Tensor], Tensor], model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
+    return hook(outputs)
 
 
-def _balanced(
-    objective: Objective, shares: Sequence[float], model: nn.Module, arguments: object, outputs: Tensor
-) -> Tensor:
-    if objective.kind == "flags":
-        logits = balancing(objective.logits(outputs.float()), shares, are_flags=True)
-        return logits.sigmoid() if objective.gives_chances else logits
-    axis = 1 if objective.classes_first else -1
-    return balancing(outputs.movedim(axis, -1), shares, are_flags=False).movedim(-1, axis)
+def _without_own_mix(own: ClassMix, outputs: Tensor) -> Tensor:
+    return outputs + torch.from_numpy(own.shift(outputs.shape[-1])).to(outputs)

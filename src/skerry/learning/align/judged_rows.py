@@ -15,7 +15,8 @@ from torch.utils.data import IterableDataset, Subset, TensorDataset
 from skerry.data.batches import Data, Rows, Table, in_order, row_count, skipped_rows, unguarded
 from skerry.data.nested import leaves, rows_in
 from skerry.data.sifting import Cause, Drawn, numbered, unusable
-from skerry.tasks.counting import are_known, share_that_counts, sparse_columns
+from skerry.tasks.counting import sparse_columns
+from skerry.tasks.objective import are_known
 from skerry.tasks.scoring import BATCH_ROWS
 from skerry.validation.sums import Trial
 
@@ -36,7 +37,7 @@ class JudgedRows:
     tried: dict[str, Trial] = field(default_factory=dict)
     skipped: set[int] = field(default_factory=set)  # the average cannot score them, as training could not
     lost: set[int] = field(default_factory=set)  # only the candidate cannot, so they count against it
-    share_in_loss: float | None = None  # of the rows, if a task's loss has been tried on them
+    known_share: float = 1.0  # of the rows, that have a target
     _attempt: Attempt | None = None
 
     @classmethod
@@ -73,9 +74,7 @@ class JudgedRows:
         drawn = len(self.numbers)  # a batch's first axis may be that of time
         drawn = drawn if self.data is None else min(drawn, row_count(self.data))
         if not known:
-            by_labels = sum(rows_in(batch) * share_that_counts(batch) for batch in self.batches)
-            share = self.share_in_loss or by_labels / max(1, len(self))
-            return round(share * min(len(self), drawn))
+            return round(self.known_share * min(len(self), drawn))
         lines, first = torch.cat([each.any(1) for each in known]), self.tried["average"].guesses[0]
         rows = round(int(lines.sum()) * min(1, drawn / len(lines)))
         if first.classes or first.ranks is not None or len({each.shape[1] for each in known}) > 1:

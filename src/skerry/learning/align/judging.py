@@ -34,8 +34,8 @@ from skerry.tasks.conversion import in_spreads, spreads_of
 from skerry.tasks.counting import share_that_counts
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import layout_of, load_state
-from skerry.tasks.objective import Objective, split
-from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
+from skerry.tasks.objective import Objective
+from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
 from skerry.validation.copies import MISLEADING
@@ -133,6 +133,8 @@ class Judging:
         with self.noting("withheld"):
             if self.training.hides(self.rows):
                 withheld = JudgedRows.of(numbered(gradients.judging, keeps_size=True))
+                shares = (rows_in(x) * share_that_counts(x, objective) for x in withheld.batches)
+                withheld.known_share = sum(shares) / max(1, len(withheld))
 
         def try_all() -> Iterator[Any]:
             withheld.tried.clear()
@@ -182,9 +184,8 @@ class Judging:
         for name in self._each_model(gradients, names=RIVALS) if rows else ():
             with evaluating(self.model):
                 rows.sift(name, by_loss or by_plain_loss, by_guesses)
-            if name == "average" and objective.own_loss and rows:
-                shares = (rows_in(x) * share_that_counts(x, self.model, objective.own_loss) for x in rows.batches)
-                rows.share_in_loss = sum(shares) / len(rows)
+            if name == "average" and rows:
+                rows.known_share = sum(rows_in(x) * share_that_counts(x, objective) for x in rows.batches) / len(rows)
 
     def _count(self, rows: JudgedRows, repeats: float = 1.0) -> int:
         """Every sum that leaves the site goes by this."""
@@ -205,7 +206,7 @@ class Judging:
 
     def _needs_the_loop(self, objective: Objective, rows: JudgedRows) -> bool:
         """Whether the average does worse on the rows as they are than in the loop, as when that scales them."""
-        if split(rows.batches[0]) is None:  # only the loop knows how the model takes such a batch
+        if objective.split(rows.batches[0]) is None:  # only the loop knows how the model takes such a batch
             return True
         plain = dataclasses.replace(self, lacks={})._guesses(objective, rows)  # its batches need not suit the model
         tried = {"average": rows.tried["average"], "final": Trial(0.0, [], plain)}
@@ -261,8 +262,7 @@ class Judging:
 
     def _guesses(self, objective: Objective, rows: JudgedRows) -> list[Prediction]:
         with self.noting("guesses"), evaluating(self.model):
-            if objective.kind and predicts_targets(objective, self.model, rows.batches[0]):
-                return list(predictions(objective, self.model, rows.batches, ranked=True))
+            return predictions(objective, self.model, rows.batches, ranked=True)
         return []
 
     def _own(self, task: Task, data: Data | None) -> list[float]:

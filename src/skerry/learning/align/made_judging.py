@@ -7,7 +7,6 @@ parent, as training does, and tries both models on them. They are never reported
 import math
 import time
 from collections.abc import Mapping, Sequence
-from typing import Any
 
 import numpy as np
 import torch
@@ -15,9 +14,10 @@ from torch import Tensor, nn
 
 from skerry.formats.tally import Tally
 from skerry.learning.retention.made_rows import SET_ROWS, make_rows
-from skerry.learning.retention.odds import reading_of
+from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 from skerry.tasks.model import load_state
+from skerry.tasks.objective import Objective
 from skerry.tensors.state import State
 
 CLASS_ROWS, MOST_SETS = 64, 8
@@ -25,17 +25,16 @@ LONGEST_S = 10.0  # after which it begins no further set
 
 
 def made_tally(
-    model: nn.Module, states: Mapping[str, State], batch: Any, real: Inputs, classes: Sequence[int], seed: int
+    model: nn.Module, states: Mapping[str, State], objective: Objective, real: Inputs, classes: Sequence[int], seed: int
 ) -> Tally | None:
     """For each class: how many more made rows the final model finds than the average, of how many, from how many tries.
     Last, how many the average finds.
 
-    `real` is what the model is called with for the `batch`. `model` is given away. None if no rows can be made.
+    `model` is given away. None if no rows can be made.
     """
     load_state(model.eval(), states["parent"])
     args, kwargs = real[torch.arange(real.count)].call  # a copy, since a model may work in place
-    if not (reading := reading_of(outputs := model(*args, **kwargs), batch, real.call)):
-        return None
+    reading = Reading.of(objective, outputs := model(*args, **kwargs))
     twin, random = Twin(model, model), torch.Generator().manual_seed(seed)
     sums, end_s = np.zeros((4, reading.classes), np.int64), time.monotonic() + LONGEST_S
 

@@ -1,8 +1,7 @@
 """Has a site try a candidate on made rows of the classes that have become scarce, for a task and a loop alike."""
 
 import math
-from collections.abc import Callable, Generator, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Generator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,7 +12,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
-from skerry.data.nested import leaves, rows_in, with_leaves
+from skerry.data.nested import leaves
 from skerry.formats.layout import Layout
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.tally import Tally
@@ -21,7 +20,8 @@ from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Gradients
 from skerry.learning.align.made_judging import made_tally
 from skerry.learning.retention.keeper import census_of
-from skerry.learning.retention.twin import Call, Inputs
+from skerry.learning.retention.twin import Inputs
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.units import are_stale
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest
@@ -36,6 +36,7 @@ class Maker(NamedTuple):
     layout: Layout
     spare_model: Callable[[], nn.Module | None]
     parents_file: Callable[[], Path | None]
+    meaning: Callable[[Any], Objective]  # for a batch
 
 
 def with_made_rows(
@@ -45,31 +46,11 @@ def with_made_rows(
     gradients: Gradients,
     states: Mapping[str, State],
 ) -> Generator[Any, None, Withheld]:
-    """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made."""
-    with noted_calls(model) as calls:
-        sums = yield from judging
-    return add_made_rows(sums, calls, maker, model, gradients, states)
-
-
-@contextmanager
-def noted_calls(model: nn.Module) -> Iterator[dict[int, Call]]:
-    calls: dict[int, Call] = {}  # by their numbers of rows
-
-    def note(_: nn.Module, args: Any, kwargs: Any) -> None:
-        if torch.compiler.is_compiling():
-            return
-        tensors = [each for each in leaves((args, kwargs)) if isinstance(each, Tensor) and each.ndim]
-        if tensors and len(tensors[0]) not in calls:
-            copies = (each.detach().clone() if isinstance(each, Tensor) else each for each in leaves((args, kwargs)))
-            calls[len(tensors[0])] = with_leaves((args, kwargs), copies)
-
-    with model.register_forward_pre_hook(note, with_kwargs=True, prepend=True):
-        yield calls
+    return add_made_rows((yield from judging), maker, model, gradients, states)
 
 
 def add_made_rows(
     sums: Withheld,
-    calls: Mapping[int, Call],
     maker: Maker,
     model: nn.Module,
     gradients: Gradients,
@@ -91,10 +72,11 @@ def add_made_rows(
             return sums
         if (copy := maker.spare_model()) is not None:
             copy.to(next(model.parameters()).device)
-            count = rows_in(batch := next(iter(gradients.judging)))
-            size = min((each for each in calls if each >= count), default=0)
-            real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
-            if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, maker.site):
+            objective = maker.meaning(batch := next(iter(gradients.judging)))
+            args, kwargs, labels = objective.parts(for_model(batch, copy))
+            if made := made_tally(
+                copy, states, objective, real := Inputs((args, kwargs), len(labels)), lacking, maker.site
+            ):
                 taught = _may_be_taught(maker.parents_file(), real, {n % len(rows) for n in lacking}, sums.column_names)
                 *lines, last = (made if are_flags else folded(made)).sums
                 return replace(

@@ -26,7 +26,7 @@ from skerry.data.sifting import (
     unusable,
     with_draw,
 )
-from skerry.formats.class_shares import FleetMix, Present
+from skerry.formats.class_shares import Present
 from skerry.learning.align.absent_classes import loss_without_the_absent
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
@@ -251,17 +251,8 @@ class TaskGradients:
         return self.task.objective(self._model, self._data)
 
     def _loss(self, batch: Any, present: Present = ()) -> Tensor:
-        objective = self.objective
-        if objective.is_guess and not self.task.kind:
-            objective.kind = "quantities" if self._fleet_mix.are_quantities else "flags"
-            objective.is_unsure &= not self._fleet_mix.shares
         with self.shift.applied(), in_spreads(self._model):
-            return loss_without_the_absent(objective, self._model, for_model(batch, self._model), present)
-
-    @cached_property
-    def _fleet_mix(self) -> FleetMix:
-        """It records what the other sites' targets were."""
-        return self.task.fleet_mix()
+            return loss_without_the_absent(self.objective, self._model, for_model(batch, self._model), present)
 
 
 def _batches_of(draws: list[Drawn]) -> Iterator[Any]:

@@ -11,11 +11,10 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.nn import functional
 
-from skerry.data.batches import IGNORED, for_model
+from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, with_leaves
-from skerry.tasks.comparisons import Compared
-from skerry.tasks.objective import Objective, class_axis, compared, split
+from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit, columns_of
 
@@ -31,35 +30,28 @@ def fit_of(
     least_rows: int,
     enough_rows: int = ENOUGH_ROWS,
     unseen: Any = None,
-    seen: Iterator[tuple[Tensor, Compared]] | None = None,
-    *,
-    only_names: bool = False,
+    seen: Iterator[tuple[Tensor, Tensor]] | None = None,
 ) -> Fit | None:
     """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
 
     If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
-    `unseen` is a batch of withheld rows. `seen` has the outputs for each batch in turn, if a loop has run the model.
-    An unknown loss may mask or rescale quantities, so it gets a fit only where that `only_names` a site.
+    `unseen` is a batch of withheld rows. `seen` has the outputs and targets of each batch, if a loop made them.
     """
 
     def lined_up(batch: Any) -> tuple[Tensor, Tensor, Tensor]:
-        (arguments, targets), own = split(batch), objective.own_loss  # type: ignore[misc]
-        outputs, how = next(seen) if seen else compared(own, model, batch) if own else (model(*arguments), Compared())
-        if not (how or only_names or objective.is_declared) and objective.kind == "quantities":
-            raise LookupError("the loss is not seen to compare the outputs with the targets")
-        if how and how.ignored is not None and how.ignored.any():
-            targets, gap = (targets.double(), math.nan) if how.axis is None else (targets.long(), IGNORED)
-            targets = targets.cpu().masked_fill(how.ignored, gap)
-        return _lined_up(objective, arguments[0], outputs, targets)
+        parts = objective.parts(batch)
+        outputs, targets = next(seen) if seen else (objective.outputs(model, parts), parts.targets)
+        return _lined_up(objective, parts.features, outputs, targets)
 
     with tolerated(), evaluating(model):
         parts, readings, rows, labels = [], [], 0, Counter[int]()
         for batch in batches if objective.kind else ():
-            arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+            *inputs, targets = objective.parts(batch := for_model(batch, model))
+            arguments = [*leaves(inputs)]
             has_enough, rows = rows >= max(least_rows, enough_rows), rows + len(targets)
             if has_enough:
                 are_rare = targets != labels.most_common(1)[0][0]
-                batch, targets = with_leaves(batch, (each[are_rare] for each in batch)), targets[are_rare]
+                batch, targets = with_leaves(batch, (each[are_rare] for each in leaves(batch))), targets[are_rare]
             if len(targets):
                 parts.append(lined_up(batch))
                 if (lines := len(parts[-1][2])) < min(len(targets), MOST_ROWS // 2):  # the other rows have no target
@@ -98,8 +90,8 @@ def _readings(arguments: Iterable[Any], rows: int) -> Tensor:
 def _lined_up(objective: Objective, features: Any, outputs: Tensor, targets: Tensor) -> tuple[Tensor, Tensor, Tensor]:
     """One line for each row, or for each label of a sequence. Lines without a target are dropped."""
     outputs, targets = outputs.float().cpu(), targets.cpu()
-    if (axis := class_axis(outputs, targets, objective.classes_first)) is not None:
-        outputs, targets = outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long()
+    if objective.kind == "classes":
+        outputs, targets = outputs.flatten(0, -2), targets.flatten().long()
         known = (targets >= 0) & (targets < outputs.shape[1])
     else:
         outputs, targets = (_columns(each) for each in (outputs, targets))
@@ -127,7 +119,7 @@ def _measured(objective: Objective, features: Tensor, outputs: Tensor, targets: 
     if objective.kind == "classes":
         guesses, targets = outputs.softmax(1), functional.one_hot(targets, outputs.shape[1]).float()
     elif objective.kind == "flags":
-        guesses = objective.logits(outputs).sigmoid()
+        guesses = outputs.sigmoid()
     if objective.kind != "quantities":
         bits = np.bincount(targets.any(0).nonzero()[:, 0].numpy() % CLASS_BITS) > 0
         classes = np.packbits(bits, bitorder="little").tobytes()

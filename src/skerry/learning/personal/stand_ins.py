@@ -141,9 +141,7 @@ class ClassStandIns(StandIns):
         return bool((self._guesses(self._expected) & self._is_lacking).sum() >= FEWEST_FOUND)
 
     def plain_loss(self, targets: Tensor) -> Tensor:
-        truths = self._reading.truths(targets)
-        assert truths is not None
-        return self._reading.loss(self._read(self._twin.child(self._real, 0)), truths)
+        return self._reading.loss(self._read(self._twin.child(self._real, 0)), self._reading.truths(targets))
 
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
         """The recall that is lost if the final model's chances are true, on the worst of the three kinds of row.

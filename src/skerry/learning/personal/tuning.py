@@ -2,7 +2,7 @@
 
 import statistics
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -22,10 +22,9 @@ from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 from skerry.learning.spectral_norms import SpectralNorms
 from skerry.learning.whole import rows
+from skerry.tasks.contract import Parts
 from skerry.tasks.conversion import scalers_of
-from skerry.tasks.objective import split
 from skerry.tasks.projection import constrain
-from skerry.tasks.scoring import evaluating, predicts_targets
 
 STEPS, WARM_UP_STEPS, BATCH_ROWS = 200, 10, 64
 RATE = 0.0025  # of Adam, against a matrix's typical weight
@@ -48,17 +47,15 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
     """In place. Returns why the result must not be used, if so. `final` is a like model, which is given away."""
     batches, weights = _batches(gradients, seed, balances), [each for each in model.parameters() if each.requires_grad]
     source = for_model(next(rows.batches(gradients.training_rows, SOURCE_ROWS, [seed], None)), model)
-    with evaluating(model):
-        is_plain = gradients.objective.kind and predicts_targets(gradients.objective, model, source)
-    if not (is_plain and (parts := split(source))):
+    if not gradients.objective.kind:
         return "only the task's own loss knows what the outputs mean, so forgetting could not be checked"
-    stand_ins = _stand_ins(model, final, *parts, gradients, seed)
+    stand_ins = _stand_ins(model, final, parts := gradients.objective.parts(source), gradients, seed)
     if not (stand_ins and stand_ins.can_check):
         return "no stand-ins could be made for what the site lacks, so forgetting could not be checked"
     set_modes(model, dropout=False)
     gradients.backward(source)
     own = _take_length(model)
-    torch.autograd.backward(stand_ins.plain_loss(parts[1]))
+    torch.autograd.backward(stand_ins.plain_loss(parts.targets))
     size, starts = own / (_take_length(model) or 1), [each.detach().clone() for each in weights]
     for hold in HOLDS:
         _descend(model, weights, gradients, batches, partial(stand_ins.loss, hold.lift), size * hold.weight)
@@ -76,18 +73,17 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
 
 
 def _stand_ins(
-    model: nn.Module, final: nn.Module, arguments: Sequence[Any], labels: Tensor, gradients: TaskGradients, seed: int
+    model: nn.Module, final: nn.Module, parts: Parts, gradients: TaskGradients, seed: int
 ) -> StandIns | None:
-    real = Inputs((tuple(arguments), {}), len(labels))[torch.arange(len(labels))]  # a copy: a model may work in place
+    objective, count = gradients.objective, len(parts.targets)
+    real = Inputs((parts.args, parts.kwargs), count)[torch.arange(count)]  # a copy: a model may work in place
     twin, scales = Twin(final, model), [each.values for each in scalers_of(model) if not each.scaling.outputs]
     if gradients.objective.kind == "quantities":
-        return StandIns(twin, real, scales, seed)
-    if not (reading := Reading.of(twin.child(real, 0), labels)) or reading.truths(labels) is None:
-        return None
+        return None if objective.contract.outputs else StandIns(twin, real, scales, seed)
+    reading = Reading.of(objective, twin.child(real, 0))
     counts = torch.zeros(reading.classes, device=reading.device)
     for batch in islice(_batches(gradients, seed, balances=False), COUNTED_BATCHES):
-        if (truths := reading.truths(batch[-1])) is not None:
-            counts += truths.nansum((0, 1))
+        counts += reading.truths(objective.targets(batch)).nansum((0, 1))
     return ClassStandIns(twin, real, scales, seed, reading, counts < FEWEST_ROWS)
 
 
@@ -122,7 +118,7 @@ def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[An
     data, chances = gradients.training_rows, None
     if balances and not gradients.is_stream:
         with suppress(BadInput):  # flags, or several labels a row
-            labels = rows.labels_of(data).long()
+            labels = rows.labels_of(data, gradients.objective).long()
             chances = (labels >= 0) / labels[labels >= 0].bincount().clamp(min=FEWEST_BALANCED)[labels]
     return (
         each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None

@@ -5,7 +5,6 @@ exist nowhere any more, so sites make stand-ins from the parent itself, and matc
 
 census     which classes have become scarce in the fleet
 odds       a model's outputs as the log odds of each class
-numbering  which output a label stands for, where the loss renumbers them
 codes      where a row's codes become numbers that can be moved
 twin       runs the parent or the site's weights, without touching the site's own model
 made_rows  moves real rows until the parent takes them for a scarce class

@@ -12,7 +12,6 @@ FEW_ROWS = 32  # in the whole fleet
 TINY_SHARE = 1e-4  # of the rows: a site meets such a class about ten times in a run
 SMALL_SHARE = 0.1  # of an even share
 FALL, COMMON_SHARE = 3.0, 0.1  # by which a class has become rarer than it was taught, unless it still has this share
-MISSING_SLACK = 2.0  # other sites may miss so many times as many labels as this one
 UNRECORDED = Taught()
 
 
@@ -21,17 +20,18 @@ class Census:
 
     def __init__(self, rows: int, sites: int, taught: Taught = UNRECORDED) -> None:
         self._sites, self._taught = sites, np.array([taught.shares, taught.rows])
-        self._sums, self._is_renumbered = np.zeros(0), False
+        self._sums = np.zeros(0)
         self._totals = np.array([0.0, rows])  # the rows that were counted, and those that a site has
+        self._downs: Census | None = None
 
-    def renumber(self, is_renumbered: bool) -> None:
-        """The counts so far are of other classes. So is the parent's record, which goes by the batches' labels."""
-        if is_renumbered != self._is_renumbered:
-            self._sums, self._is_renumbered = np.zeros(0), is_renumbered
-
-    def count(self, labels: NDArray[np.float64], rows: int) -> None:
+    def count(self, labels: NDArray[np.float64], rows: int, downs: NDArray[np.float64] | None = None) -> None:
+        """For flags, `labels` counts the rows in which each is up, and `downs` those in which it is down."""
         if len(self._sums) != len(labels):
             self._sums, self._totals[0] = np.zeros(len(labels)), 0
+        if downs is not None:
+            if len(self.downs._sums) != len(downs):
+                self.downs._sums = self._totals[0] - self._sums
+            self.downs._sums += downs
         self._totals[0] += rows
         self._sums += labels
 
@@ -51,7 +51,7 @@ class Census:
 
     @property
     def _old(self) -> NDArray[np.float64]:
-        return np.pad(self._taught * (not self._is_renumbered), [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
+        return np.pad(self._taught, [(0, 0), (0, len(self._sums))])[:, : len(self._sums)]
 
     @property
     def _shares(self) -> NDArray[np.float64]:
@@ -71,49 +71,43 @@ class Census:
         return np.asarray(is_rarer | (shares < max(TINY_SHARE, FEW_ROWS / rows)))
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
-        values = np.append(self._totals, self._sums).astype(np.float32)
+        values = np.concatenate([self._totals, *(each._sums for each in self._with_downs)]).astype(np.float32)
         return values.tobytes() if self._sums.size and random.random() * values.nbytes < room_bytes else b""
 
     def merge(self, encoded: bytes, pull: float) -> None:
-        if len(encoded) == 4 * (count := 2 + self._sums.size):
+        if self._sums.size and len(encoded) == 4 * (count := 2 + sum(each._sums.size for each in self._with_downs)):
             theirs = coding.floats(encoded, count, most=1e30)
-            self._totals = (self._totals + np.abs(theirs[:2])) / 2
-            self._sums = (self._sums + theirs[2:]) / 2
+            self._totals[:] = (self._totals + np.abs(theirs[:2])) / 2
+            for each, sums in zip(self._with_downs, theirs[2:].reshape(-1, self._sums.size), strict=True):
+                each._sums = (each._sums + sums) / 2
 
     def state_dict(self) -> dict[str, Any]:
-        return {"sums": self._sums.copy(), "totals": self._totals.copy()}
+        downs = {"downs": self._downs._sums.copy()} if self._downs else {}
+        return {"sums": self._sums.copy(), "totals": self._totals.copy()} | downs
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        """Up to 0.8.0 the sums had a second row."""
-        self._sums, self._totals = np.array(state["sums"], ndmin=2)[0], np.array(state["totals"])
+        """Up to 0.8.0 the sums had a second row, and up to 0.12.0 none were of flags that are down."""
+        self._sums, self._totals[:] = np.array(state["sums"], ndmin=2)[0], state["totals"]
+        if "downs" in state:
+            self.downs._sums = np.array(state["downs"])
+
+    @property
+    def downs(self) -> "Census":
+        self._downs = self._downs or _Downs(self)
+        return self._downs
+
+    @property
+    def _with_downs(self) -> list["Census"]:
+        return [self, self._downs] if self._downs and self._downs._sums.size else [self]
 
 
-class DownCensus(Census):
-    """Of the rows in which each flag is down. It counts only this site's, and infers the fleet's from `ups`."""
+class _Downs(Census):
+    """Of the rows in which each flag is down. No parent has a record of those, so only a tiny share is scarce."""
 
     def __init__(self, ups: Census) -> None:
         super().__init__(0, ups._sites)
-        self._ups, self._missing = ups, np.zeros(())
-
-    def count_missing(self, labels: NDArray[np.float64]) -> None:
-        self._missing, self._totals[1] = self._missing + labels, self._ups._totals[1]
-
-    @property
-    def has_rows(self) -> NDArray[np.bool_]:
-        return np.asarray(self._shares > 0)
-
-    @property
-    def _old(self) -> NDArray[np.float64]:
-        shares = self._ups._old[0]
-        return np.array([np.where(shares > 0, 1 - shares, 0).clip(0), 0 * shares])
-
-    @property
-    def _shares(self) -> NDArray[np.float64]:
-        """`ups` has no missing labels, and all rows of a target that varies."""
-        not_up = 1 - self._ups._shares - MISSING_SLACK * self._missing / max(self._totals[0], 1)
-        return np.asarray(np.maximum(not_up, super()._shares / self._sites))
+        self._ups, self._totals = ups, ups._totals
 
     @property
     def scarce(self) -> NDArray[np.bool_]:
-        """A record rounds any share near 1 to 1, so a flag that is seldom down may always have been."""
         return self._is_rarer_or_tiny & (self._ups._shares > self._shares)

@@ -11,7 +11,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from skerry.formats.lineage import Inheritance
-from skerry.learning.retention.census import Census, DownCensus
+from skerry.learning.retention.census import Census
 from skerry.learning.retention.made_rows import ARRIVED, Stock
 from skerry.learning.retention.mistakes import FAR, LEAST_RECALL, Mistakes
 from skerry.learning.retention.odds import Reading
@@ -22,7 +22,6 @@ SLACK = 0.5  # in log odds: the shortfall at which that pull is whole. It never 
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
 FLOOR = 0.5  # of the parent's log odds in a made row, below which it resists a push
 RESISTANCE = 16.0  # times the usual weight, at a push of 1 or more
-ROUNDING = 1e-3  # of a smoothed label, once it has been mixed
 MOST_ROWS = 32  # of a batch
 
 
@@ -37,27 +36,24 @@ class Matching:
         self.reading, self._twin, self._census = reading, twin, census
         self._stock, self._has_classes = Stock(twin, reading, seed), inherited.has_classes
         self._is_old = np.arange(reading.classes) < (inherited.outputs or [reading.classes])[0]
-        self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
         self._mistakes = Mistakes(census, reading.classes, reading.device)
         self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over LEAST_RECALL
         self._mirror: Matching | None = None  # for flags that are hardly ever down
         if reading.has_flags and not reading.is_mirrored:
-            self._mirror = Matching(twin, replace(reading, is_mirrored=True), DownCensus(census), seed, inherited)
+            self._mirror = Matching(twin, replace(reading, is_mirrored=True), census.downs, seed, inherited)
 
-    def losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
+    def losses(self, rows: Inputs, truths: Tensor, weight: float) -> Losses | None:
         """Also counts these rows. None while no class that the parent knows is scarce."""
-        up = self._scarce_losses(rows, labels, truths, weight)
-        down = self._mirror._scarce_losses(rows, 1 - labels.float(), 1 - truths, weight) if self._mirror else None
+        downs = _summed(1 - truths) if self._mirror else None
+        self._census.count(_summed(truths), truths.shape[0] * truths.shape[1], downs)
+        up = self._scarce_losses(rows, truths, weight)
+        down = self._mirror._scarce_losses(rows, 1 - truths, weight) if self._mirror else None
         if not (up and down):
             return up or down
         return Losses(up.keeping + down.keeping, up.plain, torch.stack([up.errors[0] + down.errors[0], up.errors[1]]))
 
-    def _scarce_losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
+    def _scarce_losses(self, rows: Inputs, truths: Tensor, weight: float) -> Losses | None:
         twin, reading, census = self._twin, self.reading, self._census
-        marks = self._marks(labels, truths)
-        census.count(_summed(marks), truths.shape[0] * truths.shape[1])
-        if isinstance(census, DownCensus):
-            census.count_missing(_summed(truths.isnan().float()))
         may_be_known = self._stock.may_be_known | census.was_learned
         may_be_known &= self._is_old & ~self._mistakes.is_unknown.cpu().numpy()
         if not (is_kept := census.scarce & may_be_known).any():
@@ -69,14 +65,6 @@ class Matching:
         if not (self._has_classes or reading.is_decided(logits)):
             return None
         return self._losses(real, truths, reading.odds(logits), is_kept, weight / is_kept.sum() ** 0.5)
-
-    def _marks(self, labels: Tensor, truths: Tensor) -> Tensor:
-        """A row counts for a column wherever its label is above the least. So a target that varies is never scarce."""
-        if not (self.reading.has_flags or self.reading.is_one_hot):
-            return truths
-        values = labels.to(truths).reshape(truths.shape).where(truths.isfinite(), 1)
-        self._floors = self._floors.fmin(values.amin((0, 1)))
-        return truths.maximum((values > self._floors * (1 + ROUNDING)).float())
 
     def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_], weight: float) -> Losses:
         twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)

@@ -18,7 +18,7 @@ from skerry.formats.messages import Assessment
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
-from skerry.learning.align.parents_classes import Maker, add_made_rows, noted_calls
+from skerry.learning.align.parents_classes import Maker, add_made_rows
 from skerry.learning.align.shared import Handover, SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
@@ -50,7 +50,9 @@ def keep_parent(setup: Setup, model: nn.Module) -> None:
     """For a model that many sites share: one census counts the batches of all, and the first stands for their size."""
     if (trial := setup.trial).init_from:
         first = setup.data(setup.info(0))
-        keeper.keep(model, partial(copy.deepcopy, setup.initial), row_count(first), trial.sites)
+        keeper.keep(
+            model, partial(copy.deepcopy, setup.initial), setup.task.objective_for, row_count(first), trial.sites
+        )
 
 
 class Members:
@@ -166,8 +168,9 @@ class Members:
 
     def untrained_records(self) -> list[Record]:
         """They stand in for those of sites that only align."""
+        objective, has_absences = self._setup.task.meaning, self._trial.has_absences
         return [
-            Record(site.index, b"", row_count(data), 0, classes=classes_of(data) if self._trial.has_absences else b"")
+            Record(site.index, b"", row_count(data), 0, classes=classes_of(data, objective) if has_absences else b"")
             for site, data in self._rows.items()
         ]
 
@@ -175,11 +178,16 @@ class Members:
         gradients, layout, parent = self._gradients(judging.site), layout_of(self._model), self._setup.initial
         if not self._trial.init_from or layout.inheritance.unlike:
             return judging.by_task(gradients)
-        maker = Maker(judging.site.index, layout, lambda: copy.deepcopy(parent), lambda: Path(self._trial.init_from))
+        maker = Maker(
+            judging.site.index,
+            layout,
+            lambda: copy.deepcopy(parent),
+            lambda: Path(self._trial.init_from),
+            gradients.task.objective_for,
+        )
         states = {"final": self._average, **judging.states, "parent": state_of(parent)}
-        with noted_calls(self._model) as calls:
-            sums = judging.by_task(gradients)
-        return add_made_rows(sums, calls, maker, self._model, gradients, states)
+        sums = judging.by_task(gradients)
+        return add_made_rows(sums, maker, self._model, gradients, states)
 
     def _gradients(self, site: SiteInfo) -> TaskGradients:
         return self._setup.gradients(self._model, self._rows[site], site)

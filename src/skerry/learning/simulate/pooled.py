@@ -13,7 +13,6 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import Objective
 from skerry.tensors.addends import Values
 from skerry.validation.split import Withholding
 from skerry.whole.class_mix import ClassMix
@@ -26,7 +25,7 @@ class CellGradients:
 
     def __init__(self, task: Task, model: nn.Module, rows: Mapping[SiteInfo, Data]) -> None:
         self._task, self._model, self._rows, self._adjusts = task, model, rows, False
-        self._objective = Objective.of(task.loss, model, next(iter(rows.values())))
+        self._objective = task.objective(model, next(iter(rows.values())))
         cuts = [(Withholding(site).cut(data), data) for site, data in rows.items()]
         self._training = _Pool([cut.training(data) for cut, data in cuts])
         self._withheld = _Pool([Subset(data, cut.steering.tolist()) for cut, data in cuts])
@@ -55,14 +54,14 @@ class CellGradients:
         return [ClassShift(lambda: self._task, self._model, site, data).vote for site, data in self._rows.items()]
 
     def _loss(self, pool: "_Pool", chosen: Tensor) -> Tensor:
-        features, labels = for_model((pool.features[chosen], pool.labels[chosen]), self._model)
+        batch = for_model((pool.features[chosen], pool.labels[chosen]), self._model)
         if not (self._adjusts or self._task.is_balanced):
-            return self._objective.loss(self._model, (features, labels))
-        outputs = self._model(features)
+            return self._objective.loss(self._model, batch)
+        outputs = self._objective.outputs(self._model, parts := self._objective.parts(batch))
         if self._adjusts:
             shifts = np.stack([mix.shift(outputs.shape[-1]) for mix in self._mixes if mix])[pool.owners[chosen]]
             outputs = outputs + torch.from_numpy(shifts).to(outputs)
-        return self._objective.of_outputs(outputs, labels, self._balanced if self._task.is_balanced else None)
+        return self._objective.of_outputs(outputs, parts.targets, self._balanced if self._task.is_balanced else None)
 
     def _balanced(self, logits: Tensor, _: Tensor) -> Tensor:
         return balancing(logits, self._task.fleet_mix().shares, are_flags=self._objective.kind == "flags")

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from skerry.fleet.config import Fleet
-from skerry.formats.plan import Kind, Plan
+from skerry.formats.plan import Plan
 from skerry.planning.compute import rows_an_update, site_updates
 from skerry.tasks.loading import Task, fleets_task
 
@@ -12,15 +12,14 @@ from skerry.tasks.loading import Task, fleets_task
 class RealRun:
     fleet: Fleet
     plan: Plan
-    kind: Kind | None = None  # of the targets, as the sites will decide
-    is_better_unscaled: bool = False  # likewise
+    is_better_unscaled: bool = False  # as the sites will decide
     row_share: float = 1.0  # of each site's rows
     most_batches: int | None = None  # in one update
     batch_rows: int = 256  # that go through the model at once, in a pass
 
     def task(self) -> Task:
         task = fleets_task(self.fleet)
-        task.kind = task.kind or self.kind
+        task.kind = task.kind or self.plan.kind
         return task
 
     def effort(self, rows: int) -> tuple[int, int]:

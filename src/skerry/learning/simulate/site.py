@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.data.batches import Data, for_model, label_counts, row_count, shuffled
+from skerry.data.batches import Data, for_model, row_count, shuffled
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.manifest import Record
 from skerry.formats.traces import OwnScores
@@ -26,7 +26,7 @@ from skerry.learning.simulate.trial import Setup
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import readings_of
-from skerry.tasks.objective import Loss
+from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.scoring import evaluating
@@ -35,8 +35,12 @@ from skerry.tensors.scales import Floats
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
 
-def classes_of(data: Data) -> bytes:
-    return b"" if (counts := label_counts(data)) is None else encode_shares((counts / counts.sum()).double().numpy())
+def classes_of(data: Data, objective: Objective) -> bytes:
+    return (
+        b""
+        if (counts := objective.class_counts(data)) is None
+        else encode_shares((counts / counts.sum()).double().numpy())
+    )
 
 
 class Site:
@@ -88,7 +92,9 @@ class Site:
         if not (self.weight and self.setup.trial.has_absences):
             return record
         means = self._class_means.encoded(self._scales_of, self.rows)
-        return replace(record, classes=classes_of(self.data), own_scores=self._own_scores(), class_means=means)
+        return replace(
+            record, classes=classes_of(self.data, self.objective), own_scores=self._own_scores(), class_means=means
+        )
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""
@@ -127,23 +133,32 @@ class Site:
 
     def _next_batch(self) -> Any:
         readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
-        self._class_means.see(batch)
+        self._class_means.see(batch, self.objective)
         return for_model(batch, self.model)
 
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
         self.model = copy.deepcopy(self.setup.initial).train()
         if has_parent := bool(trial.init_from):
-            keeper.keep(self.model, lambda: copy.deepcopy(self.setup.initial), self.rows, trial.sites, self.index)
+            keeper.keep(
+                self.model,
+                lambda: copy.deepcopy(self.setup.initial),
+                task.objective_for,
+                self.rows,
+                trial.sites,
+                self.index,
+            )
         build_optimizer = task.build_optimizer if trial.optimizer == "task" else self._build_optimizer
         self.recipe: Recipe | OwnLoop
         if trial.own_loop:
             optimizer = (build_optimizer or self._build_optimizer)(self.model.parameters())
             self.recipe = OwnLoop(self.objective.loss, self.model, optimizer)
         else:
-            counts = label_counts(self.data) if self.objective.kind == "classes" else None
+            counts = self.objective.class_counts(self.data)
             loss = self.objective.recipe_loss
-            self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, has_parent, trial.learning)
+            self.recipe = Recipe(
+                self.model, counts, build_optimizer, loss, trial.sites, has_parent, trial.learning, task.contract
+            )
             if task.is_balanced:
                 self.recipe.balance(self.objective)
         optimizer, others = self.recipe.optimizer, [self.recipe]
@@ -157,8 +172,7 @@ class Site:
         )
         if real := self.setup.real:
             is_kept = self.info.name in real.plan.training.keep_outliers
-            votes = self.objective.flags_vote, real.is_better_unscaled
-            self.mixer.scales.vote(Profile(self.index, 0, {}, *votes, kept=is_kept))
+            self.mixer.scales.vote(Profile(self.index, 0, {}, unscaled=real.is_better_unscaled, kept=is_kept))
         self.mixer.resume(progress)
 
     def _build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:

@@ -157,8 +157,7 @@ class Setup:
     @cached_property
     def _fleet_mix(self) -> FleetMix:
         sites = (self.data(self.info(site)) for site in range(self.trial.sites))
-        kind = self.task.objective(self.initial, self.data(self.info(0))).kind
-        return pooled_mix(sites if kind in ("classes", "flags") else (), are_flags=kind == "flags")
+        return pooled_mix(sites, self.task.objective(self.initial, self.data(self.info(0))))
 
     @cached_property
     def training(self) -> TrainingPlan:

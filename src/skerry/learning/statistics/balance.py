@@ -13,9 +13,10 @@ import torch
 from torch import Tensor
 from torch.nn.utils.rnn import pad_sequence
 
-from skerry.data.batches import Data, label_counts, row_count, shuffled
+from skerry.data.batches import Data, row_count, shuffled
 from skerry.formats.class_shares import FleetMix
 from skerry.learning import coding
+from skerry.tasks.objective import Objective
 
 COUNTED_ROWS, COUNTED_BATCHES = 1024, 16  # of a site's flags
 
@@ -29,16 +30,16 @@ def balancing(logits: Tensor, known: Sequence[float], *, are_flags: bool) -> Ten
     return logits + torch.from_numpy(np.log(odds)).to(logits).view(logits.shape[1:] if are_flags else width)
 
 
-def pooled_mix(sites: Iterable[Data], *, are_flags: bool) -> FleetMix:
+def pooled_mix(sites: Iterable[Data], objective: Objective) -> FleetMix:
     """For whoever has all of the rows."""
     lines, rows = [torch.zeros(0)], 0
-    for data in sites:
-        if are_flags:
+    for data in sites if objective.kind in ("classes", "flags") else ():
+        if objective.kind == "flags":
             rows += (count := row_count(data))
             batches = shuffled(data, min(count, COUNTED_ROWS), [0])
             some = islice(batches, min(COUNTED_BATCHES, math.ceil(count / COUNTED_ROWS)))
-            lines.append(count * torch.cat([_raised(each[-1]) for each in some]).mean(0))
-        elif (counts := label_counts(data)) is not None:
+            lines.append(count * torch.cat([_raised(objective.targets(each)) for each in some]).mean(0))
+        elif (counts := objective.class_counts(data)) is not None:
             rows += int(counts.sum())
             lines.append(counts.float())
     return FleetMix.of(pad_sequence(lines, batch_first=True).double().numpy(), rows)
@@ -65,4 +66,4 @@ class FlagPrior:
 
 
 def _raised(flags: Tensor) -> Tensor:
-    return (flags.reshape(len(flags), -1) == 1).float()
+    return (flags.reshape(len(flags), -1) > 0.5).float()

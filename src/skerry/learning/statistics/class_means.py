@@ -12,8 +12,10 @@ import torch
 from numpy.typing import NDArray
 
 from skerry.data.batches import IGNORED
+from skerry.data.devices import tolerated
 from skerry.formats.class_means import FEATURES, MOST_CLASSES, Half, Mean, encode_halves, encode_means
-from skerry.learning.retention.odds import labels_in
+from skerry.tasks.counting import labels_in
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.readings import tensors_by_place
 from skerry.tensors.scales import Floats
 
@@ -40,19 +42,24 @@ class ClassMeans:
         self._is_suited = most_classes > 1
         self._may_be_classes = self._may_be_quantities = True  # whole numbers in floats are both, and the seal chooses
 
-    def see(self, batch: Any) -> None:
-        if not self._is_suited or (labels := labels_in(batch)) is None or not labels.numel():
-            return
+    def see(self, batch: Any, objective: Objective) -> None:
+        """A batch that the contract cannot read is left out."""
+        with tolerated():
+            if self._is_suited and (labels := labels_in(batch, objective)) is not None:
+                self._see(batch, labels, objective.contract.place_of_targets(batch))
+
+    def _see(self, batch: Any, labels: torch.Tensor, own_place: int | None) -> None:
         tensors, count = tensors_by_place(batch), labels.size(0)
-        inputs = {place: each for place, each in tensors.items() if each is not labels}
+        inputs = {place: each for place, each in tensors.items() if place != own_place}
         if labels.numel() > count:  # their sum would hide a change in one
-            inputs |= {place: each for place, each in tensors.items() if each is labels}
-            self._targets = labels.numel() // count
+            if own_place is None:
+                return self._give_up()
+            inputs[own_place], self._targets = tensors[own_place], labels.numel() // count
         parts = [(place, each.numel() // count, not each.is_floating_point()) for place, each in inputs.items()]
         self._parts, columns = self._parts or parts, sum(size for _, size, _ in parts)
         are_plain = all(_is_plain(each, count) for each in tensors.values())
         self._may_be_classes &= labels.numel() == count
-        self._may_be_quantities &= labels.is_floating_point()
+        self._may_be_quantities &= (labels if own_place is None else tensors[own_place]).is_floating_point()
         has_targets = self._may_be_classes or self._may_be_quantities
         if not (are_plain and has_targets and parts == self._parts and 0 < columns <= MOST_COLUMNS):
             return self._give_up()

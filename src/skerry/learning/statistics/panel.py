@@ -41,7 +41,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
     site: int
     batches: int  # that were measured; a profile of more replaces it
     parts: dict[str, bytes]  # for each layer and each tensor of a batch, the means and spreads of its columns
-    flags: int = 0  # 1 if its targets are 0s and 1s, -1 if they are anything else, and 0 if they never vary
+    flags: int = 0  # unused. Checkpoints of 0.12.0 and earlier have a vote in this place
     unscaled: bool = False  # its check found that the model trains better on raw readings
     late: bool = False  # the fleet has long been training on scales that it must not move
     kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it

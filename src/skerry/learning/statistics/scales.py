@@ -66,7 +66,6 @@ class FleetScales:
         self._model, self._scalers, self._readings = model, scalers_of(model), readings_of(model)
         self.own, self._panel, self._gossip = Profile(-1, 0, {}), Panel(), gossip
         self.refusal: str | None = None  # why the site must train no shared weight
-        self.has_flags: bool | None = None  # whether the fleet's targets are flags, once any site can tell
         self._is_eager = self._is_measuring = self._is_announced = False
         self._batches = self._greetings = self._quiet = 0
         self._is_new = True  # its scales come from nowhere yet
@@ -79,7 +78,7 @@ class FleetScales:
         self.vote(self.own)
 
     def vote(self, blank: Profile) -> None:
-        """Gives the site its number and its votes, unless it has a profile already."""
+        """Gives the site its number and its vote, unless it has a profile already."""
         if not self.own.batches:
             self.own = blank
             for scaler in self._scalers:
@@ -91,10 +90,6 @@ class FleetScales:
         if self.refusal or (self.own.batches and self._is_decided):
             return bool(self.refusal)
         return self.has_raw_readings
-
-    @property
-    def has_peers_votes(self) -> bool:
-        return self._is_decided and self._panel.profiles != [self.own]
 
     @property
     def digest(self) -> bytes:
@@ -350,7 +345,6 @@ class FleetScales:
 
     def _adopt(self) -> None:
         voters = self._panel.voters()
-        self.has_flags = None if not (votes := sum(voter.flags for voter in voters)) else votes > 0
         is_unscaled = 2 * sum(voter.unscaled for voter in voters) > len(voters)
         for scaler in self._scalers:
             self._is_new = scaler.follows_own = False

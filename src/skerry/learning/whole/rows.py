@@ -11,16 +11,16 @@ from torch import Tensor
 from skerry.data.batches import MOST_CLASSES, Data, in_order, row_count, take
 from skerry.data.sifting import Drawn, shuffled_draws
 from skerry.errors import BadInput
+from skerry.tasks.objective import Objective
 
 
-def labels_of(data: Data) -> Tensor:
+def labels_of(data: Data, objective: Objective) -> Tensor:
     """-1 for a row that cannot be used, or that has no class."""
 
     def read(indexes: Tensor) -> Tensor:
         if (batch := take(data, indexes)) is None:
             return torch.full_like(indexes, -1)
-        labels: Tensor = batch[-1].squeeze(-1) if batch[-1].ndim == 2 else batch[-1]
-        if labels.is_floating_point() or labels.ndim != 1 or len(labels) > len(indexes):
+        if (labels := objective.targets(batch)).is_floating_point() or labels.ndim != 1 or len(labels) > len(indexes):
             raise BadInput("Balanced accuracy needs one class for each row. Choose another metric.")
         labels = labels.long().masked_fill((labels.long() < 0) | (labels.long() >= MOST_CLASSES), -1)
         return labels if len(labels) == len(indexes) else torch.cat([*map(read, indexes.chunk(16))])

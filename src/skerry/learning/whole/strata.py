@@ -18,6 +18,7 @@ from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.whole.rows import labels_of
+from skerry.tasks.objective import Objective
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 MOST_RARE = 1 / 3  # of the fleet's rows, and of the site's. Up to half of a batch is theirs
@@ -45,12 +46,14 @@ class Strata:
         with tolerated():  # plain draws have the same mean
             shares = task.fleet_mix().shares
             if gradients.objective.kind == "classes" and max(shares, default=0) >= 1 - MOST_RARE:
-                labels, trains = labels_of(table), torch.ones(len(table), dtype=torch.bool)
+                labels, trains = labels_of(table, gradients.objective), torch.ones(len(table), dtype=torch.bool)
                 trains[gradients.cut.untrained] = False
                 is_rare = labels != shares.index(max(shares))
                 parts = [(trains & each).nonzero()[:, 0] for each in (is_rare, ~is_rare)]
                 if labels.min() >= 0 and 0 < len(parts[0]) <= MOST_RARE * trains.sum():
-                    is_exact = _keeps_rows_apart(model, table, [each[: min(8, rows // 2)] for each in parts])
+                    is_exact = _keeps_rows_apart(
+                        gradients.objective, model, table, [each[: min(8, rows // 2)] for each in parts]
+                    )
                     return Strata(gradients, model, parts, rows, seed) if is_exact else None
         return None
 
@@ -73,9 +76,10 @@ class Strata:
             yield (drawn := Drawn.of(self._gradients.judging_rows.dataset, some)), drawn.batch
 
 
-def _keeps_rows_apart(model: nn.Module, table: Table, parts: list[Tensor]) -> bool:
+def _keeps_rows_apart(objective: Objective, model: nn.Module, table: Table, parts: list[Tensor]) -> bool:
     """Whether these rows have the same outputs in one batch as in their own. Any doubt leaves the plain draws."""
     with torch.no_grad(), modes_kept(model), buffers_kept(model), random_state_kept():
         set_modes(model, dropout=False)
-        together, *apart = (model(for_model(table.take(each), model)[0]) for each in (torch.cat(parts), *parts))
+        batches = (for_model(table.take(each), model) for each in (torch.cat(parts), *parts))
+        together, *apart = (objective.contract.scores(objective.parts(each).run(model)) for each in batches)
     return bool((together - torch.cat(apart)).abs().max() <= 0.01 * together.std(0).max())

@@ -144,6 +144,6 @@ class TaskSource:
         if self._is_balanced and gradients.task.loss is None and not gradients.is_stream:
             with suppress(BadInput):  # there are several labels a row
                 if gradients.objective.kind == "classes":
-                    self._labels = labels_of(gradients.training_rows).long()
+                    self._labels = labels_of(gradients.training_rows, gradients.objective).long()
         counts = [] if self._labels is None else self._labels[self._labels >= 0].bincount().tolist()
         return {label: rows for label, rows in enumerate(counts) if rows}

@@ -8,7 +8,6 @@ from skerry.data.batches import row_count
 from skerry.data.nested import rows_in, size_bytes
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
-from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, fleets_site, fleets_task
@@ -29,7 +28,6 @@ class Device:
 class Census:
     rows: tuple[int, ...]  # of each site
     row_bytes: float = 0.0
-    kind: Kind | None = None
     is_better_unscaled: bool = False
 
 
@@ -57,16 +55,14 @@ def find_headline(fleet: Fleet) -> Metric:
 
 def take_census(fleet: Fleet) -> Census:
     """Holds one site's rows at a time."""
-    model, rows, votes = fleets_model(fleet, task := fleets_task(fleet)), list[int](), 0
+    model, rows = fleets_model(fleet, task := fleets_task(fleet)), list[int]()
     for index in range(len(fleet.sites)):
         data = task.site_data(site := fleets_site(fleet, index))
         objective = check_fit(task, model, data, f"the data of {site.name}")
         rows.append(row_count(data))
-        votes += objective.flags_vote
         if not index:
             with task.blamed("a trial of training"):
-                sample, kind = sampled(data), objective.kind
+                sample = sampled(data)
                 unscaled = fleet.training.standardize and is_better_unscaled(task, model, objective, sample)
         del data
-    kind = None if kind not in ("flags", "quantities") else "flags" if votes >= 0 else "quantities"
-    return Census(tuple(rows), size_bytes(sample) / sum(map(rows_in, sample)), kind, unscaled)
+    return Census(tuple(rows), size_bytes(sample) / sum(map(rows_in, sample)), unscaled)

@@ -15,7 +15,7 @@ from skerry.tasks.scaling.meter import MOST_VALUES, Meter
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.scaling.standardized import Units
-from skerry.tasks.scaling.targets import Nesting, Output
+from skerry.tasks.scaling.targets import ROOT, Nesting, Output, typical_spread
 from skerry.tasks.scaling.units import LEARNED_WIDER, are_stale, in_parents_units
 from skerry.tensors.scales import is_identity, shrinking
 
@@ -258,7 +258,9 @@ class OutputScaler(Scaler):
         """A gradient that the loss itself takes, and goes on computing with, must stay in raw units."""
         if self._is_identity or not self.slopes or (torch.is_grad_enabled() and not torch.compiler.is_compiling()):
             return gradient
-        return (gradient / (self._spreads * self._spreads.clamp(*self.slopes)).view(shape)).to(gradient.dtype)
+        is_root = tuple(self.slopes) == ROOT
+        sizes = self._spreads / typical_spread(self._spreads) if is_root else self._spreads.clamp(*self.slopes)
+        return (gradient / (self._spreads * sizes).view(shape)).to(gradient.dtype)
 
 
 def _learns(module: nn.Module) -> bool:

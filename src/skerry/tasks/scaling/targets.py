@@ -23,8 +23,7 @@ KEEPING = {"float", "double", "to", "type_as", "contiguous", "clone", "relu", "r
 MOVING = {"view", "view_as", "reshape", "reshape_as", "flatten", "unflatten", "squeeze", "unsqueeze", "__getitem__"}
 MOVING |= {"transpose", "permute", "movedim", "t", "flip", "cat", "concat", "stack", "unbind", "chunk", "split"}
 LEAST_WEIGHT = 0.01  # a loss that weighs an error by less has allowed for its units already
-# A root weighs the squared error less as it grows, so a larger spread would shrink the gradient to Adam's epsilon.
-ROOT = 0.0, 50.0
+ROOT = 0.0, 50.0  # marks the root of a squared error, also in checkpoints. These are no limits: see `typical_spread`
 MOST_PARTS = 64  # by which a loop may divide a root, as it does to accumulate
 
 
@@ -164,12 +163,21 @@ def _compare(
         units, spreads = origin.units[layer], origin.nesting.spreads[layer].to(sizes.device)
         sizes = torch.where(units >= 0, spreads[units], sizes)
     if outputs.requires_grad and all(layer.slopes == ROOT for layer in counted):  # the root now meets no units
-        outputs.register_hook(lambda gradient: (gradient * sizes.clamp(*ROOT) / sizes).to(gradient.dtype))
+        typical = torch.ones_like(sizes)
+        for layer in counted:
+            spreads = origin.nesting.spreads[layer].to(sizes.device)
+            typical = torch.where(origin.units[layer] >= 0, typical_spread(spreads), typical)
+        outputs.register_hook(lambda gradient: (gradient / typical).to(gradient.dtype))
     zero = error - error.detach()  # it carries the gradient, which must stay as it is
     if slopes:
         gaps = (outputs - targets).detach() / sizes
         return func(gaps, torch.zeros_like(gaps), *args[2:], **kwargs) + zero
     return error.detach() / sizes + (zero * sizes if SLOPES["mse_loss"] in origin.nesting.by_hand else zero)
+
+
+def typical_spread(spreads: Tensor) -> Tensor:
+    """A root's gradient is the squared error's, divided by the root itself. Raw units multiply that by this."""
+    return spreads.double().square().mean().sqrt().to(spreads.dtype)
 
 
 def _is_root(errors: Tensor, weight: Tensor, is_squared: bool) -> bool:

@@ -1,13 +1,11 @@
 """Has a site's task, or a user's loop, judge a candidate."""
 
-import dataclasses
 import sys
 from collections.abc import Generator
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from msgspec.structs import replace
 from torch import nn
 
 from skerry.fleet.bundle import Bundle
@@ -60,28 +58,18 @@ def maker_of(bundle: Bundle, model: nn.Module) -> Maker:
     def spare_model() -> nn.Module | None:
         return private_model(bundle, site_task(bundle), model)
 
-    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent())
+    def meaning(batch: Any) -> Objective:
+        return site_task(bundle).objective_for(batch)
+
+    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent(), meaning)
 
 
 def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator[Any, None, Withheld]:
-    """Targets that never vary could be flags or quantities. Unless the site has been told, it sends sums for both."""
     task, objective = _meaning(bundle, judging, gradients)
-
-    def sums_by(judging: Judging) -> Generator[Any, None, Withheld]:
-        if isinstance(gradients, TaskGradients):
-            return judging.by_task(gradients)
-        guesses = partial(loop_guesses, judging.model, gradients, objective)
-        return (yield from judging.by_loop(gradients, task, objective, guesses))
-
-    sums = yield from sums_by(judging)
-    if task and not task.kind and objective.kind == "flags" and not objective.flags_vote and sums.tally:
-        objective.kind = "quantities"
-        try:
-            rival = yield from sums_by(dataclasses.replace(judging, judged=[]))
-        finally:
-            objective.kind = "flags"
-        return replace(sums, rivals=(rival,) if rival.tally else ())
-    return sums
+    if isinstance(gradients, TaskGradients):
+        return judging.by_task(gradients)
+    guesses = partial(loop_guesses, judging.model, gradients, objective)
+    return (yield from judging.by_loop(gradients, task, objective, guesses))
 
 
 def _meaning(bundle: Bundle, judging: Judging, gradients: Gradients) -> tuple[Task | None, Objective]:

@@ -31,7 +31,7 @@ from skerry.learning.retention import keeper
 from skerry.learning.whole.task_source import visit_of
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Loss, Objective, split
+from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.aligning.loop_modes import ScoringModes
@@ -154,7 +154,7 @@ class LoopGradients:
                 break
         unseen, watch = [] if self.is_sampled else self._steering[:1], LoopOutputs()
         yield from self._withheld_losses(batches + unseen, watch.watching(self._model))
-        outputs = [(each, how) for each, _, how in watch.of(batches + unseen) if all(map(split, batches))]
+        outputs = watch.of(batches + unseen, objective) if all(map(objective.split, batches)) else []
         self._is_measurable = bool(outputs) or not all(map(_is_whole, batches + unseen))
         if not outputs:
             return None

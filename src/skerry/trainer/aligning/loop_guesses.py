@@ -21,5 +21,5 @@ def loop_guesses(
 ) -> Generator[Any, None, Tried]:
     watch = LoopOutputs()
     losses = yield from gradients.score(batches, watch.watching(model) if objective.kind else None)
-    guesses = [prediction(objective, *each) for each in watch.of(batches)]
+    guesses = [prediction(objective, *each) for each in watch.of(batches, objective)]
     return sum(losses) / len(losses) if losses else math.nan, losses, guesses

@@ -7,9 +7,10 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.data.batches import IGNORED
 from skerry.data.nested import leaves
-from skerry.tasks.comparisons import Compared, Comparisons
-from skerry.tasks.objective import split
+from skerry.tasks.objective import Objective
+from skerry.trainer.aligning.loop_comparisons import Compared, Comparisons
 
 
 class Hook:
@@ -40,12 +41,12 @@ class LoopOutputs:
         with (watch := Comparisons()), model.register_forward_hook(Hook(note)):
             yield
 
-    def of(self, batches: Iterable[Any]) -> list[tuple[Tensor, Tensor, Compared]]:
+    def of(self, batches: Iterable[Any], objective: Objective) -> list[tuple[Tensor, Tensor]]:
         """The outputs and targets of each of the batches that were watched. Empty unless all were compared."""
         found, later = [], iter(self._calls)
         for batch in batches:
             matches = (
-                (outputs, targets, seen)
+                _as_usual(objective, outputs, targets, seen)
                 for outputs, watch in later
                 for targets in _possible_targets(batch)
                 if (seen := watch.of(outputs, targets))
@@ -56,9 +57,18 @@ class LoopOutputs:
         return found
 
 
+def _as_usual(objective: Objective, outputs: Tensor, targets: Tensor, seen: Compared) -> tuple[Tensor, Tensor]:
+    gaps = torch.tensor(False) if seen.ignored is None else seen.ignored
+    if seen.axis is not None:
+        return outputs.movedim(seen.axis, -1), targets.cpu().long().masked_fill(gaps, IGNORED)
+    if seen.are_logits != (objective.kind == "flags"):
+        outputs = outputs.sigmoid() if seen.are_logits else outputs.float().clamp(0, 1).logit(1e-7)
+    return outputs, targets.cpu().double().masked_fill(gaps, torch.nan)
+
+
 def _possible_targets(batch: Any) -> list[Tensor]:
     """In a dict or a dataclass, only the loss shows which they are."""
-    if parts := split(batch):
-        return [parts[1]]
+    if parts := Objective(None).split(batch):
+        return [parts.targets]
     tensors = (each for each in leaves(batch) if isinstance(each, Tensor) and not each.is_nested)
     return [each for each in tensors if each.layout == torch.strided and each.ndim and each.numel()]

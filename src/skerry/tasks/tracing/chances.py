@@ -1,4 +1,4 @@
-"""What a model's outputs are, as far as their shapes and their graph prove it."""
+"""Whether a model's outputs are chances, as far as their graph shows. It only ever leads to a refusal."""
 
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -12,20 +12,6 @@ _KEEP_CHANCES = (
     *("torch::autograd::CopySlices", "Mean", "Max", "Amax", "Min", "Amin", "AvgPool", "Adaptive", "Clamp"),
 )
 _LAYERS = ("Addmm", "Mm", "Mv", "Linear", "Convolution", "Embedding", "Native", "Cudnn", "Mkldnn")
-
-
-def line_up(outputs: object, targets: Tensor) -> bool:
-    """Whether there is an output in the place of each target. Only axes of length 1 may differ."""
-    return isinstance(outputs, Tensor) and outputs.squeeze().shape == targets.squeeze().shape
-
-
-def class_axes(output: object, labels: Tensor) -> list[int]:
-    """The axes that could hold one score for each class: the last, the second, or both if they are equally long."""
-    if not isinstance(output, Tensor) or labels.is_floating_point() or output.ndim != labels.ndim + 1:
-        return []
-    axes = dict.fromkeys((labels.ndim, 1))
-    fits = (axis for axis in axes if output.shape[:axis] + output.shape[axis + 1 :] == labels.shape)
-    return [axis for axis in fits if output.shape[axis] > 1]
 
 
 def are_chances(outputs: Tensor) -> bool | None:

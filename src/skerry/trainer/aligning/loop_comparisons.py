@@ -14,7 +14,7 @@ from torch.nn import functional as F
 from torch.overrides import TorchFunctionMode
 
 from skerry.data.batches import IGNORED
-from skerry.tasks.outputs import class_axes, line_up
+from skerry.tasks.objective import has_class_axis, line_up
 
 OF_CLASSES = (F.cross_entropy, F.nll_loss)
 OF_LOGITS = F.binary_cross_entropy_with_logits
@@ -54,7 +54,7 @@ class Comparisons(TorchFunctionMode):
     def of(self, outputs: Tensor, targets: Tensor, slack: float = 0.0) -> Compared | None:
         """None unless these were compared. The targets that the loss got may be off by `slack`."""
         outputs, targets = _plain(outputs), targets.cpu()
-        axes, wanted = class_axes(outputs, targets), targets.double()
+        axes, wanted = [each for each in (-1, 1) if has_class_axis(outputs, targets, each)], targets.double()
         rounding = ROUNDING * float(outputs.nan_to_num(0, 0, 0).std(correction=0))
         for function, first, second, ignored in self._calls:
             if any(_same(first, one, 0) and not _same(second, other, 0) for _, one, other, _ in self._calls):

@@ -1,0 +1,47 @@
+# The task states what it means
+
+## The problem
+
+Up to 0.12.0, skerry worked out what a task meant by watching it. It walked the loss's autograd graph to find the
+targets, recorded torch's calls to see what was compared, tried the loss on made-up outputs to count usable rows, read
+renumbered labels off its gradient, and had the sites vote on flags against quantities. Each rule changed a score, a
+weight or a wait. The last round of such rules caused four new faults:
+
+| Fault | The guess |
+| --- | --- |
+| From a parent, flags with 60% of their labels missing learned nothing | The fleet's share of lowered flags, from the raised ones and a slack for gaps |
+| From a parent, a language model's shifted labels passed for renumbered ones | The output that the loss pushes is the label's |
+| With weights after the labels, one death kept the average | The last tensor is the labels, or else nobody knows them |
+| From a parent, a compiled fx model raised | No hook has fired, so `forward` must be wrapped |
+
+## What was chosen
+
+`CONTRACT` gives the kind, the inputs, the targets and the outputs. Scores, class counts, the rows that count and the
+keeping of absent classes all read those. The keeper has no hook on the model any more. Lowered flags are counted and
+gossiped as raised ones are.
+
+Guessing is left in `tasks/checks/`, where it can only refuse or warn. It tries the loss on made-up outputs to print the
+contract that suits it. That matters, since a generic `Classes()` would be the wrong line for a loss that shifts its
+labels, and `Quantities()` for one that masks a code.
+
+## Options
+
+- **Accept a loss if a trial shows that it is the usual one.** That would have spared most tasks their new line. But a
+  passed trial would then decide the scores, and there is always one more loss that passes it wrongly: a quantile loss
+  has the signs of an absolute error. So the same trial only words the refusal.
+- **Take a task with a loss for `Other()`.** Nothing would be refused, but a classifier would lose its scores and the
+  keeping of its rare classes in silence. It is the default only beside `metrics`, with a warning if the labels look
+  usual, and it is refused after a parent that has classes.
+- **Refuse float labels of 0 and 1,** as first drafted. They are how PyTorch's users write flags, and a plain task must
+  need no contract. `plan` takes them for flags, once and for all sites, and prints that. A site by itself never does.
+- **Keep the sites' vote.** Until it was settled, a site trained by a loss that suited both kinds, and sent the seal sums
+  for both. A field in the plan replaces all of that.
+- **Drop the keeping of faults that are logged as 0.** It would have cured the first fault, and lost a documented use
+  in silence. Exact counts were as short.
+
+## The root of a squared error
+
+A fifth fault had the same origin: a root's gradient was divided by up to 50 times too much, which Adam hid and its
+weight decay did not. The gradient of a root in raw units is that of the squared error, divided by a root that is larger
+by the root mean square of the spreads. Dividing by just that gives the gradient of standardised targets, also where
+their spreads differ. Recognising the root is still a guess, which stated ranges will remove.

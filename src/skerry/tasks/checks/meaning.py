@@ -1,0 +1,58 @@
+"""Whether some rows and a model's outputs can mean what the contract says, or what was taken in its place."""
+
+import sys
+from contextlib import nullcontext
+from itertools import islice
+from typing import Any
+
+import torch
+from torch import nn
+
+from skerry.data.batches import Data, for_model, shuffled, some_rows
+from skerry.data.devices import ranges_checked
+from skerry.errors import BadInput
+from skerry.tasks.checks.losses import missing_refusal, split_refusal
+from skerry.tasks.checks.shapes import axis_refusal, shape_refusal
+from skerry.tasks.checks.wording import line_to_add
+from skerry.tasks.contract import Parts
+from skerry.tasks.objective import Objective, has_class_axis
+from skerry.tasks.tracing.chances import are_chances
+from skerry.tasks.undo import modes_kept, random_state_kept
+
+SHAPED_BATCHES = 8  # in which rows of varying length may show which axis holds the classes
+
+
+def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: str) -> BadInput | None:
+    """Runs the model on a few rows, in eval mode. `place` names them, as in "task.py: the data of north-1"."""
+    if objective.kind is None and objective.own_loss:
+        return None
+    contract, batch = objective.contract, for_model(next(shuffled(data, 2, [0])), model)
+    if (parts := objective.split(batch)) is None:
+        return split_refusal(objective, model, some_rows(data, model), place)
+    if refusal := shape_refusal(objective.kind, contract, parts, outputs := _outputs(objective, model, parts), place):
+        return refusal
+    if objective.kind == "classes" and not (contract.predicts or contract.outputs):
+        some = (objective.parts(for_model(each, model)) for each in islice(shuffled(data, 2, [0]), SHAPED_BATCHES))
+        if outputs.ndim > 2 and all(has_class_axis(_outputs(objective, model, x), x.targets, 1) for x in some):
+            return axis_refusal(contract, place, list(outputs.shape[1:]))
+    if objective.kind in ("classes", "flags") and not contract.outputs:
+        chances, to_logits = are_chances(outputs), "logit(1e-7)" if objective.kind == "flags" else "log()"
+        if chances or (chances is None and objective.kind == "flags"):
+            return BadInput(
+                f"{place}: the outputs must be logits, but a sigmoid or a softmax comes after the model's last layer. "
+                "If they are logits all the same, write outputs=lambda result: result. If they are chances, "
+                + line_to_add(contract, f"outputs=lambda result: result.{to_logits}")
+            )
+    batch = some_rows(data, model) if objective.kind == "flags" or objective.own_loss else batch
+    refusal = missing_refusal(objective, model, batch, place)
+    if not refusal and objective.kind == "flags" and (objective.targets(batch) > 1).any():
+        line = line_to_add(contract, "predicts=skerry.Quantities()")
+        return BadInput(f"{place} has labels above 1, but the run takes them for flags. If they are quantities, {line}")
+    return refusal
+
+
+def _outputs(objective: Objective, model: nn.Module, parts: Parts) -> Any:
+    """With a graph that shows each step, as that of a compiled model does not."""
+    eagerly = torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
+    with eagerly, modes_kept(model), random_state_kept(), torch.enable_grad(), ranges_checked(model):
+        return objective.contract.scores(parts.run(model.eval()))

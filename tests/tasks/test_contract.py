@@ -1,0 +1,171 @@
+"""What a task states in its contract, what is taken without one, and the lines that refusals print."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from click.testing import CliRunner
+from msgspec.structs import replace
+from safetensors.torch import save_file
+
+import skerry
+from skerry.cli import plan
+from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.formats.class_shares import FleetMix
+from skerry.formats.lineage import Form, Taught
+from skerry.tasks.data_check import loss_note
+from skerry.tasks.model import describe_run, initial_model
+from skerry.tasks.objective import Objective
+from skerry.trainer.initial import site_task
+from tests.contracts import printed_line, stating
+from tests.fleets import write_fleet
+from tests.tasks.test_valid_pytorch import HEAD, SITE, task_with, trained
+from tests.trainer.lone_site import LoneSite
+
+OWN_LOSS = "def loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1])\n"
+WEIGHTED = """
+def site_data(site): return X, Y, 0.5 + X[:, 1].abs()
+def loss(model, batch): return (batch[2] * F.cross_entropy(model(batch[0]), batch[1], reduction="none")).mean()
+"""
+DICTS = """
+def site_data(site): return Each(lambda i: {"y": Y[i], "x": X[i]})
+def loss(model, batch): return F.cross_entropy(model(batch["x"]), batch["y"])
+"""
+GAPS = """
+Y = (X[:, :2] > 0).float().masked_fill(X[:, 2:] > 0, {})
+def loss(model, batch):
+    known = (batch[1] == 0) | (batch[1] == 1)
+    return F.binary_cross_entropy_with_logits(model(batch[0])[known], batch[1][known])
+"""
+PAIR = """
+class Net(nn.Linear):
+    def forward(self, x): return super().forward(x), x
+def build_model(): return Net(4, 2)
+"""
+REFUSED = {
+    "its own loss": (OWN_LOSS, "(predicts=skerry.Classes())"),
+    "weights last": (WEIGHTED, "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1]))"),
+    "dicts": (DICTS, "(predicts=skerry.Classes(), split=lambda batch: (batch['x'], batch['y']))"),
+    "flags with NaN": (GAPS.format("torch.nan"), "(predicts=skerry.Flags())"),
+    "flags with -1": (GAPS.format(-1), "(predicts=skerry.Flags())"),
+    "flags with 9": (GAPS.format(9), "(predicts=skerry.Flags(missing=9))"),
+    "flags with -1, and no loss": (GAPS.format(-1) + "del loss", "(predicts=skerry.Flags())"),
+    "two outputs": (PAIR, "(outputs=lambda result: result[0])"),
+}
+
+
+def fleet_of(folder, text):
+    (task := folder / "task.py").write_text(HEAD + text)
+    return write_fleet(folder, 4, run={"task": str(task), "budget": "2 MB"})
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_plan_prints_the_line_with_which_a_task_is_right(tmp_path, name):
+    text, arguments = REFUSED[name]
+    line = printed_line(lambda: describe_run(load_fleet(fleet_of(tmp_path, text))))
+    assert line.strip().endswith(f"CONTRACT = skerry.Contract{arguments}")
+    assert describe_run(load_fleet(fleet_of(tmp_path, text + line)))
+    assert trained(task := task_with(tmp_path, text + line))[0]["balanced_accuracy"] > 95
+    assert loss_note(task, task.site_data(SITE)) is None
+
+
+@pytest.mark.parametrize(
+    ("text", "found"),
+    [
+        ("", "classes"),
+        ("Y = (X[:, :2] > 0).float()", "flags"),
+        ("Y = X[:, :2]", "quantities"),
+        ("Y = (X[:, :2] > 0).float()\nloss = nn.HuberLoss()", "quantities"),
+        (OWN_LOSS + "def metrics(model, data): return {}", "something that only"),
+        ("def site_data(site): open('/no/rows')", "open"),
+    ],
+)
+def test_plan_prints_what_it_took_without_a_contract(tmp_path, text, found):
+    printed = CliRunner().invoke(plan.command, [str(fleet_of(tmp_path, text))], catch_exceptions=False).output
+    assert f"Predicts {found}" in " ".join(printed.split())
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (WEIGHTED + stating("Classes()"), r"in the task's CONTRACT: .*split=lambda batch: \(batch\[0\], batch\[1\]\)"),
+        (GAPS.format(9) + stating("Flags()"), r"leaves out the labels that are 9.*Flags\(missing=9\)"),
+        (stating('Classes(["ok", "gear", "ice"])'), "3 names, but the model has 2 outputs"),
+        (stating("Quantities()"), "shapes of classes"),
+        (stating("Classes"), "with the parentheses"),
+        (stating("Classes()", "split=lambda batch: batch[0]"), r"must return \(inputs, targets\)"),
+        (stating("Classes()").replace("CONTRACT", "contract"), "Name it CONTRACT"),
+        ("CONTRACT = skerry.Classes()", r"Write CONTRACT = skerry.Contract\(...\)"),
+        (stating("Other()"), "Define loss"),
+    ],
+)
+def test_a_contract_that_cannot_hold_is_refused(tmp_path, text, message):
+    with pytest.raises(BadInput, match=message):
+        trained(task_with(tmp_path, text), steps=1)
+
+
+@pytest.mark.parametrize("changed", ["model(batch[0]), 1 - batch[1]", "model(2 * batch[0]), batch[1]"])
+def test_a_loss_that_changes_the_rows_is_not_told_to_state_classes_and_is_doubted_if_it_does(tmp_path, changed):
+    text = f"def loss(model, batch): return F.cross_entropy({changed})"
+    assert "Other()" in printed_line(lambda: trained(task_with(tmp_path, text)))
+    task = task_with(tmp_path, text + stating("Classes()"))
+    assert "do the same in the contract's split" in loss_note(task, task.site_data(SITE))
+
+
+def test_the_default_loss_takes_keywords_and_an_object_through_the_contract(tmp_path):
+    text = f"""{DICTS}del loss
+class Net(nn.Linear):
+    def forward(self, *, x): return {{"logits": super().forward(x)}}
+def build_model(): return Net(4, 2)
+"""
+    more = 'split=lambda batch: ({"x": batch["x"]}, batch["y"]), outputs=lambda result: result["logits"]'
+    assert trained(task_with(tmp_path, text + stating("Classes()", more)))[0]["accuracy"] > 95
+
+
+@pytest.mark.parametrize(
+    ("kind", "targets"),
+    [("classes", torch.arange(8) % 3), ("flags", torch.eye(8, 3)), ("quantities", torch.arange(24.0).view(8, 3))],
+)
+@pytest.mark.parametrize("has_own_loss", [False, True])
+def test_each_rows_loss_is_that_of_the_row_alone_and_has_a_gradient(kind, targets, has_own_loss):
+    model, features, plain = torch.nn.Linear(4, 3), torch.randn(8, 4), Objective(kind)
+    losses = Objective(kind, plain.loss if has_own_loss else None).row_losses(model, (features, targets))
+    alone = [plain.loss(model, (features[[row]], targets[[row]])) for row in range(8)]
+    torch.testing.assert_close(losses, torch.stack(alone))
+    assert losses.requires_grad
+
+
+def test_the_default_loss_leaves_out_missing_targets():
+    objective = Objective("quantities", None, skerry.Contract(skerry.Quantities(missing=-9999)))
+    targets = torch.tensor([[1.0, -9999], [torch.nan, 3], [-9999, -9999]])
+    model, batch = torch.nn.PReLU(), (torch.zeros(3, 2), targets)
+    assert objective.loss(model, batch) == 5
+    assert objective.row_losses(model, batch).tolist() == [1, 9, 0]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (stating('Classes(["ice", "ok"])'), '"ok" is another output of may'),
+        (OWN_LOSS + "def metrics(model, data): return {}", "could forget some. Add CONTRACT"),
+    ],
+)
+def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_path, monkeypatch, text, message):
+    form, card = Form(outputs=("ok", "ice")), SimpleNamespace(classes=["ok", "ice"])
+    manifest = SimpleNamespace(run="may", scales={}, form=form, taught=Taught(), scorecard=card, class_mix=FleetMix())
+    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest)
+    save_file(torch.nn.Linear(4, 2).state_dict(), parent := tmp_path / "parent.safetensors")
+    with pytest.raises(BadInput, match=message):
+        initial_model(task_with(tmp_path, text), 0, parent)
+    initial_model(task_with(tmp_path, text + stating('Classes(["ok", "ice"])')), 0, parent)
+
+
+@pytest.mark.parametrize(("text", "kind"), [(OWN_LOSS, "other"), ("Y = (X[:, :2] > 0).float()", "flags")])
+def test_a_run_that_an_earlier_release_planned_goes_on_without_a_contract(tmp_path, monkeypatch, text, kind):
+    (path := tmp_path / "task.py").write_text(HEAD + text + stating("Other()") * (kind == "other"))
+    bundle = LoneSite(tmp_path, monkeypatch, path, steps=1).bundle
+    old = replace(bundle.plan, layout=replace(bundle.plan.layout, form=Form()))
+    monkeypatch.setattr("skerry.trainer.initial.load_task", lambda *_, **__: task_with(tmp_path, text))
+    object.__setattr__(bundle, "plan", old)
+    assert trained(task := site_task(bundle))[0] and task.kind == kind
