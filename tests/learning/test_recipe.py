@@ -10,6 +10,7 @@ from skerry.learning.core import Core
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.class_prior import ClassPrior
+from skerry.tasks.contract import Contract
 from tests.learning.fleet import mlp, plan_for, play_round
 from tests.learning.test_core import wired
 
@@ -92,7 +93,8 @@ def test_a_gradient_that_is_not_finite_changes_nothing(build_optimizer):
 )
 def test_the_default_loss_falls_for_each_form_of_output(model, features, labels, build_optimizer):
     counts = None if labels.is_floating_point() else torch.tensor([4, 4])
-    recipe = Recipe(copy.deepcopy(model), counts, build_optimizer)
+    contract = Contract(outputs=lambda result: result.movedim(1, -1) if result.ndim == 4 else result)
+    recipe = Recipe(copy.deepcopy(model), counts, build_optimizer, contract=contract)
     losses = [recipe.step((features, labels), step / 100) for step in range(60)]
     assert losses[-1] < 0.9 * losses[0]
 

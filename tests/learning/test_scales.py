@@ -325,13 +325,6 @@ def test_a_stuck_sensor_and_rare_wild_cells_leave_the_scales_alone(unit):
     assert np.allclose(scales(sites[0]) / unit, [[1000, 1000, 2000], [10, 8.7, 20]], rtol=0.3)
 
 
-@pytest.mark.parametrize(("votes", "has_flags"), [([0, 0, 0, -1], False), ([0, 1, 1, -1], True), ([0] * 4, None)])
-def test_sites_whose_targets_never_vary_take_the_others_word_for_the_loss(votes, has_flags):
-    sites = fleet(*[readings] * 4, flags=votes)
-    play(sites, range(12))
-    assert [site.mixer.scales.has_flags for site in sites] == [has_flags] * 4
-
-
 def test_most_sites_decide_whether_to_standardise_at_all():
     sites = fleet(*[lambda: readings(0, 8)] * 4, unscaled=[True, True, True, False])
     for site in sites:

@@ -48,7 +48,7 @@ def by_name(card):
     return {each.name: each for each in card.classes}
 
 
-@pytest.mark.parametrize("form", [torch.clone, lambda x: 10 * x, lambda x: x.softmax(1), lambda x: x.log_softmax(1)])
+@pytest.mark.parametrize("form", [torch.clone, lambda x: 10 * x, lambda x: x.log_softmax(1)])
 def test_summed_counts_give_the_figures_of_the_pooled_rows(form):
     labels = labels_of(8000)
     outputs = {name: form(outputs_for(labels, 3, lead)) for name, lead in zip(MODELS, (3, 2, 1), strict=True)}

@@ -105,7 +105,7 @@ def mix_note(task: Task, site: SiteInfo, training: Data) -> str | None:
 def _classes(task: Task, data: Data | None) -> Tensor | None:
     """Counted in a sample. Reading a stream may use it up."""
     with tolerated():
-        if task.kind == "classes" and data is not None and not isinstance(data, GuardedStream):
+        if task.kind in ("classes", None) and data is not None and not isinstance(data, GuardedStream):
             return count_classes(torch.cat([task.meaning.targets(batch).flatten() for batch in _sample(data)]))
     return None
 
