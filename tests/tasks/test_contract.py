@@ -43,9 +43,22 @@ class Net(nn.Linear):
     def forward(self, x): return super().forward(x), x
 def build_model(): return Net(4, 2)
 """
+MASKED = """
+OK = X[:, 1] > -1.5
+def site_data(site): return X, {}, OK
+def loss(model, batch): return F.{}(model(batch[0])[batch[2]], batch[1][batch[2]])
+"""
 REFUSED = {
     "its own loss": (OWN_LOSS, "(predicts=skerry.Classes())"),
     "weights last": (WEIGHTED, "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1]))"),
+    "a mask last": (
+        MASKED.format("torch.where(OK, Y, 1 - Y)", "cross_entropy"),
+        "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1].masked_fill(batch[2] == 0, -100)))",
+    ),
+    "a mask of rows": (
+        MASKED.format("((X[:, 2:] > 0) == OK[:, None]).float()", "binary_cross_entropy_with_logits"),
+        'batch[1].masked_fill(batch[2][..., None] == 0, float("nan"))))',
+    ),
     "dicts": (DICTS, "(predicts=skerry.Classes(), split=lambda batch: (batch['x'], batch['y']))"),
     "flags with NaN": (GAPS.format("torch.nan"), "(predicts=skerry.Flags())"),
     "flags with -1": (GAPS.format(-1), "(predicts=skerry.Flags())"),
@@ -64,7 +77,7 @@ def fleet_of(folder, text):
 def test_plan_prints_the_line_with_which_a_task_is_right(tmp_path, name):
     text, arguments = REFUSED[name]
     line = printed_line(lambda: describe_run(load_fleet(fleet_of(tmp_path, text))))
-    assert line.strip().endswith(f"CONTRACT = skerry.Contract{arguments}")
+    assert line.strip().endswith(arguments)
     assert describe_run(load_fleet(fleet_of(tmp_path, text + line)))
     assert trained(task := task_with(tmp_path, text + line))[0]["balanced_accuracy"] > 95
     assert loss_note(task, task.site_data(SITE)) is None
@@ -97,6 +110,7 @@ def test_plan_prints_what_it_took_without_a_contract(tmp_path, text, found):
         (stating("Classes()", "split=lambda batch: batch[0]"), r"must return \(inputs, targets\)"),
         (stating("Classes()").replace("CONTRACT", "contract"), "Name it CONTRACT"),
         ("CONTRACT = skerry.Classes()", r"Write CONTRACT = skerry.Contract\(...\)"),
+        (stating("Classes()", "split=lambda batch: (batch[0], batch[1].sub_(1))"), "changes a tensor in place"),
         (stating("Other()"), "Define loss"),
     ],
 )
@@ -111,6 +125,28 @@ def test_a_loss_that_changes_the_rows_is_not_told_to_state_classes_and_is_doubte
     assert "Other()" in printed_line(lambda: trained(task_with(tmp_path, text)))
     task = task_with(tmp_path, text + stating("Classes()"))
     assert "do the same in the contract's split" in loss_note(task, task.site_data(SITE))
+
+
+def test_one_masked_target_is_not_taken_for_a_code_that_stands_for_missing_ones(tmp_path):
+    text = "X = X[:64]\n" + MASKED.format("X[:, :2]", "mse_loss") + "OK = torch.arange(64) > 0"
+    trained(task_with(tmp_path, text + stating("Quantities()", "split=lambda batch: batch[:2]")), steps=1)
+
+
+def test_a_split_may_pop_the_labels_that_the_loss_needs(tmp_path):
+    contract = stating("Classes()", 'split=lambda batch: (batch.pop("x"), batch.pop("y"))')
+    assert trained(task_with(tmp_path, DICTS + contract))[0]["accuracy"] > 95
+
+
+def test_a_model_that_only_the_contract_can_call_is_traced_and_gets_its_scales(tmp_path):
+    text = """
+def site_data(site): return Each(lambda i: {"y": Y[i], "x": 1000 + 50 * X[i], "gain": X[i, :1].abs()})
+class Net(nn.Sequential):
+    def forward(self, parts): return super().forward(parts["x"]) * parts["gain"]
+def build_model(): return Net(nn.Linear(4, 2))
+"""
+    contract = stating("Classes()", 'split=lambda batch: ((batch,), batch["y"])')
+    layout = describe_run(load_fleet(fleet_of(tmp_path, text + contract)))[0]
+    assert not layout.untraced and layout.scalings
 
 
 def test_the_default_loss_takes_keywords_and_an_object_through_the_contract(tmp_path):

@@ -236,5 +236,5 @@ def _model_differences(fleet: Fleet, plan: Plan) -> Iterator[str]:
         yield "training.init_from" if parent else f"the initial weights of the model in {task.name}"
     elif layout.probe:
         load_state(convert(model, layout), state)
-        if difference(model, task.loss, layout.probe):
+        if difference(model, task.traced_loss, layout.probe):
             yield f"what the model or the loss in {task.name} computes"

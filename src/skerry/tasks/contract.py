@@ -1,5 +1,7 @@
 """`skerry.Contract`: what a task's rows and outputs mean. No other file takes a batch apart. See docs/contract.md."""
 
+import copy
+from collections import UserDict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from numbers import Real
@@ -116,6 +118,7 @@ class Contract:
 
     def parts(self, batch: Any) -> Parts | None:
         """With the targets as they are written. None for a batch that needs a `split`, and has none."""
+        batch = copy.copy(batch) if isinstance(batch, dict | UserDict | list) else batch  # `split` may pop from it
         if (found := self.split(batch)) is None and not self.has_split:
             return None
         if not (isinstance(found, tuple | list) and len(found) == 2 and isinstance(found[1], Tensor)):

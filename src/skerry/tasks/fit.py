@@ -8,11 +8,12 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, Rows, for_model, shuffled
+from skerry.data.batches import Data, Rows, for_model, shuffled, some_rows
 from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
+from skerry.tasks.checks.losses import broadcast_refusal
 from skerry.tasks.checks.meaning import meaning_refusal
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
@@ -20,10 +21,9 @@ from skerry.tasks.own_losses import has_units
 from skerry.tasks.projection import breach, unstated_constraint
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.rewrites import Projection, rewritten_weights, self_bounding
-from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
+from skerry.tasks.undo import buffers_kept, modes_kept
 
-TRIED_ROWS, TRIED_BATCHES, COMPARED_ROWS = 2, 64, 32
-ROUNDING = 1e-8  # of a change in a loss, in float64
+TRIED_ROWS, TRIED_BATCHES = 2, 64
 SHAPED_ROWS, MOST_RAGGED = 512, 2
 
 
@@ -41,11 +41,8 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
                 _check_labels(objective, model, batch, data, f"{task.name}: {place}")
-            elif not tried and _broadcasts(objective, model, next(shuffled(data, COMPARED_ROWS, [0]))):
-                raise BadInput(
-                    f"{task.name}: loss() compares each output with the labels of all rows, since one is a column and "
-                    "the other is not. Give them one shape, as with outputs.view_as(labels)."
-                )
+            elif not tried and (refusal := broadcast_refusal(objective, model, some_rows(data, model), task.name)):
+                raise refusal
             if task.loss and not (tried or Projection.on(model)):
                 _check_writes(task.loss, model, batch)
             if not tried and is_wrapped and has_units(objective, model, next(shuffled(data, SHAPED_ROWS, [0]))):
@@ -80,24 +77,6 @@ def _on_trial(model: nn.Module) -> Iterator[None]:
     with modes_kept(model), buffers_kept(model), torch.random.fork_rng(devices=[]), torch.enable_grad():
         model.train()
         yield
-
-
-def _broadcasts(objective: Objective, model: nn.Module, batch: Any) -> bool:
-    """Such a loss follows outputs and labels, but not which row has which. The best model for it is a constant."""
-
-    def loss_for(outputs: Tensor, labels: Tensor) -> Tensor:
-        with model.register_forward_hook(lambda *_: outputs), random_state_kept():
-            return objective.loss(model, [*batch[:-1], labels])
-
-    with tolerated():
-        batch = for_model(batch, model)
-        outputs, labels = model(*batch[:-1]), batch[-1]
-        if outputs.shape != labels.shape and outputs.numel() == labels.numel() and labels.min() < labels.max():
-            ranks = labels.flatten().argsort().argsort().double().add(0.5).div(labels.numel()).view_as(outputs)
-            best, worst, halved = (loss_for(each, labels) for each in (ranks, 1 - ranks, ranks / 2))
-            reads_labels = best.dtype == torch.float64 and best != loss_for(ranks, labels.max().expand_as(labels))
-            return bool(reads_labels and (best - worst).abs() < ROUNDING * (best - halved).abs())
-    return False
 
 
 def _check_shapes(data: Data, place: str) -> None:

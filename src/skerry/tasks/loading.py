@@ -136,6 +136,11 @@ class Task:
         """As far as it is known without any rows."""
         return Objective(None if self.kind == "other" else self.kind, self.loss, self.contract)
 
+    @property
+    def traced_loss(self) -> Loss | None:
+        """How tracing is to call the model, unless that is with a batch's tensors in their order."""
+        return self.loss or (Objective(None, None, self.contract).loss if self.contract.has_split else None)
+
     def objective(self, model: nn.Module, data: Data) -> Objective:
         """If the kind is still open, these rows settle it, or the task is refused."""
         if self.kind is None:

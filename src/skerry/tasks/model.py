@@ -72,7 +72,7 @@ def initial_model(
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
-    layout = traced(layout_of(model), model, task.loss, [partial(_first_batch, source) for source in sources])
+    layout = traced(layout_of(model), model, task.traced_loss, [partial(_first_batch, source) for source in sources])
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize else layout.unscaled
     if parent:
@@ -98,7 +98,7 @@ def initial_model(
     state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
     if parent and parent.growth and (probe := layout.probe):  # it was traced before the weights had their places
-        layout = replace(layout, probe=make_probe(model, task.loss, probe.example, probe.integers))
+        layout = replace(layout, probe=make_probe(model, task.traced_loss, probe.example, probe.integers))
         release(model)
         load_state(convert(model, layout), state)
     readings_of(model).has_real_targets = task.targets.real is not None
@@ -303,7 +303,7 @@ def _check_state_suffices(task: Task, model: nn.Module, twin: nn.Module, layout:
     if probe := layout.probe:
         twin.load_state_dict(model.state_dict())
         in_use = replace(probe, results={way: each for way, each in probe.results.items() if "evaluating" in way})
-        if difference(twin, task.loss, in_use) and not difference(model, task.loss, in_use):
+        if difference(twin, task.traced_loss, in_use) and not difference(model, task.traced_loss, in_use):
             raise BadInput(
                 f"{task.name}: build_model() draws random values that are not in the model's state dict, so the "
                 "final model could not be loaded. Keep them with register_buffer, or draw them with a fixed seed."

@@ -109,7 +109,7 @@ def needs_the_seed(bundle: Bundle, task: Task, initial: State) -> bool:
         return False
     model = convert(unconverted_model(task, bundle.plan.seed + 1), bundle.plan.layout)
     load_state(model, initial)
-    return difference(model, task.loss, probe) is not None
+    return difference(model, task.traced_loss, probe) is not None
 
 
 def adopt(bundle: Bundle, model: nn.Module) -> None:
@@ -145,7 +145,7 @@ def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, i
     state = initial()
     load_state(convert(model, layout), state)
     readings_of(model).has_real_targets = task.targets.real is not None
-    if layout.probe and (problem := difference(model, task.loss, layout.probe)):
+    if layout.probe and (problem := difference(model, task.traced_loss, layout.probe)):
         release(model)
         raise BadInput(f"{place} at {bundle.name} computes another function than the planned one: {problem}. {_ADVICE}")
 

@@ -3,8 +3,10 @@
 import inspect
 import re
 from collections.abc import Callable, Iterator, Mapping
-from itertools import permutations
-from typing import Any
+from itertools import permutations, product
+from math import nan
+from operator import eq, itemgetter, ne
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -15,7 +17,7 @@ from skerry.data.nested import leaves, with_leaves
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
 from skerry.tasks.checks.wording import line_to_add
-from skerry.tasks.contract import Contract, Parts
+from skerry.tasks.contract import PLAIN, Contract, Parts
 from skerry.tasks.objective import Loss, Objective, has_class_axis, line_up
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.chances import are_chances
@@ -23,12 +25,19 @@ from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 STEP = 0.05  # of the targets' spread, by which made-up quantities miss them
 EVEN = 1.5  # times the slope on one side of a target, that the other's may be
+ROUNDING = 1e-8  # of a change in a loss, in float64
 MOST_PARTS = 6  # of a batch, that are tried as its inputs and its targets
 
 _TAKES_A_MODEL = re.compile(r"model|net|module|batch")
 _TAKES_OUTPUTS = re.compile(r"input|out(put)?s?|pred\w*|logits|y_(hat|pred)")
 _KINDS: tuple[Kind, ...] = "classes", "flags", "quantities"
 _OTHER = "predicts=skerry.Other()"
+
+
+class _Fit(NamedTuple):
+    is_like: bool = False  # the loss moves each output towards its target
+    missing: float | None = None  # the code that it masks
+    outputs: str = ""  # the argument that the contract needs
 
 
 def arguments_refusal(given: Callable[..., Any], task_name: str, *, gets_outputs: bool) -> BadInput | None:
@@ -70,12 +79,33 @@ def split_refusal(objective: Objective, model: nn.Module, batch: Any, place: str
 
 def missing_refusal(objective: Objective, model: nn.Module, batch: Any, place: str) -> BadInput | None:
     """The scores would count the targets that the loss masks."""
-    if not (objective.kind and objective.own_loss and (parts := objective.split(batch))):
-        return None
-    if (code := _tried(objective.kind, objective.own_loss, model, batch, parts)[1]) is None:
+    if not objective.kind or (code := _fit(objective, model, batch).missing) is None:
         return None
     line = line_to_add(objective.contract, _predicts(objective.kind, code))
     return BadInput(f"{place}: the loss leaves out the labels that are {code:g}. So that the scores do too, {line}")
+
+
+def broadcast_refusal(objective: Objective, model: nn.Module, batch: Any, task_name: str) -> BadInput | None:
+    """Such a loss follows outputs and labels, but not which row has which. The best model for it is a constant."""
+
+    def loss_for(outputs: Tensor, others: Tensor) -> Tensor:
+        with model.register_forward_hook(lambda *_: outputs), random_state_kept():
+            return objective.loss(model, _with_targets(batch, labels, others))
+
+    with tolerated():
+        parts = objective.contract.parts(batch) or PLAIN.parts(batch)
+        assert parts is not None
+        outputs, labels = parts.run(model), parts.targets
+        if outputs.shape != labels.shape and outputs.numel() == labels.numel() and labels.min() < labels.max():
+            ranks = labels.flatten().argsort().argsort().double().add(0.5).div(labels.numel()).view_as(outputs)
+            best, worst, halved = (loss_for(each, labels) for each in (ranks, 1 - ranks, ranks / 2))
+            reads_labels = best.dtype == torch.float64 and best != loss_for(ranks, labels.max().expand_as(labels))
+            if reads_labels and (best - worst).abs() < ROUNDING * (best - halved).abs():
+                return BadInput(
+                    f"{task_name}: loss() compares each output with the labels of all rows, since one is a column and "
+                    "the other is not. Give them one shape, as with outputs.view_as(labels)."
+                )
+    return None
 
 
 def loss_warning(objective: Objective, model: nn.Module, batch: Any) -> str | None:
@@ -86,7 +116,7 @@ def loss_warning(objective: Objective, model: nn.Module, batch: Any) -> str | No
         if contract.predicts or not (found := _suited(loss, contract, model, batch)):
             return None
         return f"its labels look like {found[0]}. To score and protect them, {line_to_add(contract, *found[1:])}"
-    if (parts := objective.split(batch)) is None or _tried(objective.kind, loss, model, batch, parts)[0]:
+    if objective.split(batch) is None or _fit(objective, model, batch).is_like:
         return None
     return (
         f"its loss does not seem to compare the model's outputs with the labels as {objective.kind}. If it changes "
@@ -99,11 +129,9 @@ def _suited(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> lis
     """The kind, and then the contract's arguments. Empty if none is found."""
     for split, given in _splits(contract, batch):
         for kind in _KINDS:
-            with tolerated():
-                parts = Objective(kind, None, given).parts(batch)
-                is_like, code, outputs = _tried(kind, loss, model, batch, parts)
-                if is_like and not (outputs and contract.outputs):
-                    return [kind, _predicts(kind, code), *filter(None, [split, outputs])]
+            is_like, code, outputs = _fit(Objective(kind, loss, given), model, batch)
+            if is_like and not (outputs and contract.outputs):
+                return [kind, _predicts(kind, code), *filter(None, [split, outputs])]
     return []
 
 
@@ -112,18 +140,52 @@ def _predicts(kind: Kind, code: float | None) -> str:
 
 
 def _splits(contract: Contract, batch: Any) -> Iterator[tuple[str, Contract]]:
+    """Each with its text. Those that take a third tensor for a mask come first."""
     if contract.parts(batch) is not None:
         yield "", contract
     elif isinstance(batch, Mapping | tuple | list):
-        for x, y in permutations([*(batch if isinstance(batch, Mapping) else range(len(batch)))][:MOST_PARTS], 2):
-            split = Contract(split=lambda batch, x=x, y=y: (batch[x], batch[y]))  # type: ignore[misc]
-            yield f"split=lambda batch: (batch[{x!r}], batch[{y!r}])", split
+        keys = [*(batch if isinstance(batch, Mapping) else range(len(batch)))][:MOST_PARTS]
+        for (x, y, mask), test in product(permutations(keys, 3), (eq, ne)):
+            with tolerated():
+                if batch[mask].dtype == torch.bool or not batch[mask].all():
+                    yield _masking(x, y, mask, test, batch)
+        for x, y in permutations(keys, 2):
+            yield f"split=lambda batch: (batch[{x!r}], batch[{y!r}])", Contract(split=itemgetter(x, y))
 
 
-def _tried(kind: Kind, loss: Loss, model: nn.Module, batch: Any, parts: Parts) -> tuple[bool, float | None, str]:
-    """Whether the loss moves each output towards its target, the code that it masks, and its `outputs=`."""
+def _masking(x: Any, y: Any, mask: Any, test: Callable[[Tensor, int], Any], like: Any) -> tuple[str, Contract]:
+    gap, more_axes = nan if like[y].is_floating_point() else IGNORED, like[y].ndim - like[mask].ndim
+    axes = f"[{', '.join(['...', *['None'] * more_axes])}]" * (more_axes > 0)
+
+    def split(batch: Any) -> tuple[Any, Tensor]:
+        return batch[x], batch[y].masked_fill(test(batch[mask][(..., *[None] * more_axes)], 0), gap)
+
+    gaps = f"batch[{mask!r}]{axes} {'==' if test is eq else '!='} 0, "
+    gaps += str(IGNORED) if gap == IGNORED else 'float("nan")'
+    return f"split=lambda batch: (batch[{x!r}], batch[{y!r}].masked_fill({gaps}))", Contract(split=split)
+
+
+def _fit(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
+    """A code counts as masked only if the mask follows it into other rows."""
+    with tolerated():
+        if (found := _tried(objective, model, batch)).missing is None:
+            return found
+        written = objective.contract.parts(batch)
+        assert written is not None and objective.contract.place_of_targets(batch) is not None
+        if found == _tried(objective, model, _with_targets(batch, written.targets, written.targets.roll(1, 0))):
+            return found
+    return _Fit()
+
+
+def _with_targets(batch: Any, targets: Tensor, others: Tensor) -> Any:
+    return with_leaves(batch, (others if each is targets else each for each in leaves(batch)))
+
+
+def _tried(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
+    kind, loss, parts = objective.kind, objective.own_loss, objective.parts(batch)
+    assert loss is not None
     model, targets = model.model if isinstance(model, Standardized) else model, parts.targets
-    with tolerated(), on_host(), modes_kept(model), buffers_kept(model), random_state_kept(), torch.enable_grad():
+    with on_host(), modes_kept(model), buffers_kept(model), random_state_kept(), torch.enable_grad():
         result, argument = parts.run(model.eval()), ""
 
         def slopes(outputs: Tensor) -> Tensor:
@@ -136,7 +198,7 @@ def _tried(kind: Kind, loss: Loss, model: nn.Module, batch: Any, parts: Parts) -
             found = slopes(torch.full_like(result, 1 / result.shape[axis]))
             is_used, is_right = found.ne(0).any(axis), found.argmin(axis) == targets
         elif not line_up(result, targets):
-            return False, None, ""
+            return _Fit()
         elif kind == "flags":
             argument, known = ".logit(1e-7)" * bool(are_chances(result)), targets.isfinite()
             ends = (0.01, 0.99) if argument else (-3.0, 3.0)  # where a squared error would pull them back
@@ -149,14 +211,10 @@ def _tried(kind: Kind, loss: Loss, model: nn.Module, batch: Any, parts: Parts) -
             low, high = (slopes(values + each).view(targets.shape) for each in (-step, step))
             is_used, is_right = (low != 0) | (high != 0), (-low < EVEN * high) & (high < EVEN * -low)
         codes = torch.unique(targets[known & ~is_used]).tolist()
-        if (
-            is_used.any()
-            and is_right[is_used].all()
-            and len(codes) < 2
-            and not any(x in targets[is_used] for x in codes)
-        ):
-            return True, next(iter(codes), None), argument and f"outputs=lambda result: result{argument}"
-    return False, None, ""
+        is_masked = len(codes) < 2 and not any(x in targets[is_used] for x in codes)
+        if is_used.any() and is_right[is_used].all() and is_masked:
+            return _Fit(True, next(iter(codes), None), argument and f"outputs=lambda result: result{argument}")
+    return _Fit()
 
 
 def _slopes(loss: Loss, model: nn.Module, batch: Any, parts: Parts, outputs: Tensor) -> Tensor:

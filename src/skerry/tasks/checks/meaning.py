@@ -6,10 +6,11 @@ from itertools import islice
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, shuffled, some_rows
 from skerry.data.devices import ranges_checked
+from skerry.data.nested import leaves
 from skerry.errors import BadInput
 from skerry.tasks.checks.losses import missing_refusal, split_refusal
 from skerry.tasks.checks.shapes import axis_refusal, shape_refusal
@@ -27,7 +28,11 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
     if objective.kind is None and objective.own_loss:
         return None
     contract, batch = objective.contract, for_model(next(shuffled(data, 2, [0])), model)
-    if (parts := objective.split(batch)) is None:
+    versions = [each._version for each in leaves(batch) if isinstance(each, Tensor)]
+    parts = objective.split(batch)
+    if versions != [each._version for each in leaves(batch) if isinstance(each, Tensor)]:
+        return BadInput(f"{place}: the contract's split changes a tensor in place. Have it return a new one.")
+    if parts is None:
         return split_refusal(objective, model, some_rows(data, model), place)
     if refusal := shape_refusal(objective.kind, contract, parts, outputs := _outputs(objective, model, parts), place):
         return refusal
