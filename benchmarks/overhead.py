@@ -20,6 +20,7 @@ from pathlib import Path
 import click
 import torch
 from msgspec.structs import replace
+from torch.utils.data import DataLoader
 
 import skerry
 from benchmarks.memory import peak_memory_bytes
@@ -27,7 +28,7 @@ from benchmarks.rehearsals import REAL_SIZE_FLEET
 from skerry.cli.output import print_json
 from skerry.daemon.event_log import read_events
 from skerry.daemon.snapshot import read_snapshot
-from skerry.data.batches import label_counts, row_count, shuffled
+from skerry.data.batches import label_counts
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet
 from skerry.learning.recipe import Recipe
@@ -81,8 +82,8 @@ def train(path: Path, measured: bool, adamw: bool) -> dict[str, float]:
     recipe = Recipe(model, label_counts(data), torch.optim.AdamW if adamw else None)
     first = last = None
     steps_s = 0.0
-    with skerry.join(bundle, model, recipe.optimizer, rows=row_count(data)) as run:
-        for batch in run.batches(lambda start: shuffled(data, bundle.plan.training.batch_size, [0], start)):
+    with skerry.join(bundle, model, recipe.optimizer, loss="task") as run:
+        for batch in run.batches(DataLoader(data, bundle.plan.training.batch_size)):
             last = steps_s, time.process_time(), processor_s(daemon_pid(bundle))
             first = first or last
             began_s = time.thread_time()

@@ -18,7 +18,7 @@ dataset = TensorDataset(*map(torch.as_tensor, task.site_data(SiteInfo(index, cou
 optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
 scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, steps)
 
-with skerry.join(bundle, model, optimizer, rows=len(dataset)) as run:
+with skerry.join(bundle, model, optimizer) as run:
     for features, labels in run.batches(DataLoader(dataset, 32, shuffle=True)):
         loss = cross_entropy(model(features), labels)
         optimizer.zero_grad()

@@ -46,6 +46,7 @@ Each file records one design decision or one bug: the problem, every option that
 
 | File | Decision | State |
 | --- | --- | --- |
+| [stated-loops](stated-loops.md) | A loop's passes use the task's loss and the loader's dataset, and nothing is learned by watching it | Current |
 | [stated-schedules](stated-schedules.md) | A schedule's length is stated, and skerry steps it by the run's progress. SIGTERM always reaches skerry | Current |
 | [reading-files](reading-files.md) | `read_rows` copies rows once into fixed-size records | Current; its inference of turbines and copies is superseded by [ambiguous-files](ambiguous-files.md) |
 | [ambiguous-files](ambiguous-files.md) | A reading's key is its group and time, and files that break that are refused | Current |

@@ -179,7 +179,7 @@ def align_own_loop(stage):
     for site in fleet.others([victim]):
         fleet.until(f"the loop of {site} ends", (path := site.bundle / "loop.json").exists)
         counts = json.loads(path.read_text())
-        stood_still = counts["batches"] > counts["steps"] == counts["optimizer"] == counts["scheduler"]
+        stood_still = counts["batches"] == counts["steps"] == counts["optimizer"] == counts["scheduler"]
         fleet.claim("passes step neither the optimizer nor the scheduler", stood_still, counts)
 
 

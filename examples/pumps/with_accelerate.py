@@ -21,7 +21,7 @@ bundle, accelerator, model = sys.argv[1], Accelerator(mixed_precision="bf16"), t
 model, optimizer, loader = accelerator.prepare(model, torch.optim.AdamW(model.parameters(), 3e-3), task.loader())
 
 with (
-    skerry.join(bundle, model, optimizer, rows=len(loader.dataset), loss=loss_of) as run,
+    skerry.join(bundle, model, optimizer, loss=loss_of) as run,
     SummaryWriter(f"{bundle}/tensorboard", purge_step=run.steps) as board,  # hides the steps that a crash undid
 ):
     for batch in run.batches(loader):

@@ -69,7 +69,7 @@ def test_lightning_steps_on_each_batch_before_it_takes_the_next_for_as_long_as_t
     taken = []
     module = fit(lambda _: taken.append(len(run.given)), **limit)
     assert taken == list(range(1, BATCHES + 1)) and module.validated >= BATCHES // 5
-    assert run.options["rows"] == 10 and run.handler == signal.SIG_DFL
+    assert callable(run.options["loss"]) and run.handler == signal.SIG_DFL
 
 
 def test_lightning_adds_up_no_batches_in_the_passes(run):

@@ -52,7 +52,8 @@ def fit(site, schedule=None, interval="epoch", sampler=None, length=None, **opti
             self.rates.append(self.optimizers().param_groups[0]["lr"])
             self.shares.append(max(self.current_epoch / trainer.max_epochs, self.global_step / trainer.max_steps))
             self.orders.append(batch[0].tolist())
-            return cross_entropy(self.net(batch[0]), batch[1])
+            self.log("loss", loss := cross_entropy(self.net(batch[0]), batch[1]))
+            return {"loss": loss}
 
         def validation_step(self, batch):
             self.log("val_loss", 1.0)
@@ -136,17 +137,34 @@ def test_a_callback_finds_the_loaders_sampler_and_rows(site):
         loader = trainer.train_dataloader
         seen.add((loader.sampler, len(loader.dataset), loader.batch_size))
 
-    seen, sampler = set(), DistributedSampler(range(16), 1, 0)
+    seen, sampler = set(), SubsetRandomSampler(range(16))
     fit(site, sampler=sampler, max_epochs=2, callbacks=[LambdaCallback(on_train_epoch_start=look)])
     assert seen == {(sampler, 16, 4)}
 
 
-@pytest.mark.parametrize(
-    "sampler", [SubsetRandomSampler(torch.arange(12) % 6), range(6), WeightedRandomSampler([1] * 6 + [0] * 10, 16)]
-)
-def test_a_site_weighs_only_the_rows_that_its_sampler_draws(site, sampler):
-    fit(site, sampler=sampler, max_epochs=2)
+def test_a_site_weighs_only_the_rows_that_its_sampler_draws(site):
+    fit(site, sampler=SubsetRandomSampler(torch.arange(12) % 6), max_epochs=2)
     assert site.last().label.weight == 6
+
+
+@pytest.mark.parametrize(
+    "sampler", [range(6), WeightedRandomSampler([1] * 16, 16), DistributedSampler(range(16), 1, 0)]
+)
+def test_another_sampler_is_refused_before_lightning_starts(site, sampler):
+    with pytest.raises(BadInput, match=r"Give it DataLoader\(dataset, batch_size, shuffle=True\)"):
+        fit(site, sampler=sampler, max_epochs=2)
+    assert not site.statuses
+
+
+def test_the_passes_call_the_training_step_with_any_model_and_log_nothing(site, monkeypatch):
+    given, join = {}, lightning.join
+    monkeypatch.setattr(lightning, "join", lambda *all_, **named: given.update(named) or join(*all_, **named))
+    module, other = fit(site, max_epochs=1), torch.nn.Linear(2, 2)
+    logged = dict(module.trainer.callback_metrics)
+    assert given["loss"](module, ROWS).item() == pytest.approx(cross_entropy(module.net(ROWS[0]), ROWS[1]).item())
+    loss = lightning._training_loss(module.trainer, net := module.net, other, ROWS)
+    assert loss.item() == pytest.approx(cross_entropy(other(ROWS[0]), ROWS[1]).item())
+    assert module.net is net and module.trainer.callback_metrics == logged
 
 
 def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):
@@ -156,20 +174,18 @@ def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):
         assert len(fit(site, max_epochs=99, callbacks=[EarlyStopping("val_loss", patience=1)]).rates) == steps
 
 
-def test_lightning_tells_the_sampler_of_each_epoch(site):
-    orders = fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders
-    assert all(first != second for first, second in pairwise(orders[::4]))
-
-
 @pytest.mark.parametrize("stop_at", [16, 18])
-def test_a_restart_repeats_none_of_the_samplers_epochs(site, stop_at):
-    orders = fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders
+def test_a_restart_repeats_none_of_the_epochs(site, stop_at):
+    torch.manual_seed(1)
+    orders = fit(site, max_epochs=2).orders
+    assert all(first != second for first, second in pairwise(orders[::4]))
     site.wipe()
     site.stop_at = stop_at
+    torch.manual_seed(1)
     with pytest.raises(SystemExit):
-        fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2)
+        fit(site, max_epochs=2)
     site.stop_at = float("inf")
-    assert fit(site, sampler=DistributedSampler(range(16), 1, 0), max_epochs=2).orders == orders[stop_at:]
+    assert fit(site, max_epochs=2).orders == orders[stop_at:]
 
 
 def test_a_callback_that_overwrites_the_weights_is_refused(site):

@@ -69,7 +69,7 @@ def test_the_baseline_does_too(tmp_path, kind):
 def test_a_passing_error_fails_a_batch_and_does_not_leave_the_site_on_another_loss(tmp_path):
     (tmp_path / "rare.py").write_text(TASK.format(flags=False))
     task, rows = load_task(tmp_path / "rare.py"), torch.zeros(1, 6)
-    shift = ClassShift(lambda: task, model := task.build_model(), SITE, task.site_data(SITE))
+    shift = ClassShift(task, model := task.build_model(), task.site_data(SITE))
     task.fleet_mix = (tmp_path / "away").read_text
     shift.adjust(True)
     with pytest.raises(OSError), shift.applied():

@@ -57,9 +57,8 @@ def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
     member = Member(
         replica := Replica(model, WholeSettings()), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS, cells=1
     )
-    with pytest.raises(StopIteration) as sent:
-        next(member.send(Steering(), LEAST_ROWS))
-    guesses = normalize(torch.from_numpy(gradients.read(replica.blocks[0], sent.value.value[0])))
+    sent = member.send(Steering(), LEAST_ROWS)
+    guesses = normalize(torch.from_numpy(gradients.read(replica.blocks[0], sent[0])))
     assert (guesses @ normalize(rows.features).T).abs().max() < 0.95
 
 
@@ -68,5 +67,5 @@ def test_no_loss_on_a_few_steering_rows_leaves_a_site():
     model, rows = torch.nn.Linear(32, 4), Rows(torch.randn(100, 32), torch.arange(100) % 4)
     source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 4, "", "", 0)), model, 0, None)
     member = Member(Replica(model, WholeSettings()), source, CodingSettings(), 100, LEAST_ROWS, cells=1)
-    list(member.score_view())
+    member.score_view()
     assert not 0 < member.reading().withheld.rows < LEAST_ROWS

@@ -205,9 +205,8 @@ def test_a_parent_of_an_earlier_release_is_not_scored_on_rows_that_it_trained_on
     with (north := Bundle.open(project / "bundles/sites/north")).occupy():
         task, site = site_task(north), site_info(north)
         model, data, state = build_model(north, task), task.site_data(site), initial_weights(north)
-        with pytest.raises(StopIteration) as judged:
-            next(judge(north, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
-    assert judged.value.value.final and judged.value.value.parent is None
+        judged = judge(north, model, 1000, TaskGradients(task, model, data, site, 64), state, state)
+    assert judged.final and judged.parent is None
 
 
 @pytest.mark.parametrize("sites_have", ["the edit", "the first plan"])

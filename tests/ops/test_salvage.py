@@ -179,9 +179,8 @@ def test_a_sites_scores_go_by_its_place_in_the_salvage(project):
     with (west := project.bundle("west")).occupy():
         task, site = site_task(west), site_info(west)
         model, data, state = build_model(west, task), task.site_data(site), initial_weights(west)
-        with pytest.raises(StopIteration) as judged:
-            next(judge(west, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
-    assert [each.site for each in judged.value.value.by_site] == [west.index] != [site.index]
+        judged = judge(west, model, 1000, TaskGradients(task, model, data, site, 64), state, state)
+    assert [each.site for each in judged.by_site] == [west.index] != [site.index]
 
 
 @pytest.mark.parametrize(("budget", "aligns"), [("3 models", True), ("3 models", False), ("5 models", False)])

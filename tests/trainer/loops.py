@@ -2,6 +2,22 @@
 
 import torch
 from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+
+FEATURES, TARGETS = torch.randn(4, 8, 3, generator=torch.Generator().manual_seed(0)).split(2, dim=2)
+BATCHES = list(zip(FEATURES, TARGETS, strict=True))
+
+
+def loader_of(*tensors, size=None):
+    """By default, one batch holds all rows."""
+    return DataLoader(TensorDataset(*tensors), size or len(tensors[0]))
+
+
+def new_model():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(2, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    model[1].eval()
+    return model
 
 
 class Wrapper(torch.optim.Optimizer):
@@ -55,14 +71,6 @@ def plain(model, optimizer, batch, _):
     optimizer.step()
 
 
-def scaled(model, optimizer, batch, _):
-    scaler = torch.amp.GradScaler("cpu")
-    scaler.scale(loss_of(model, batch)).backward()
-    scaler.step(optimizer)
-    scaler.update()
-    optimizer.zero_grad()
-
-
 def with_closure(model, optimizer, batch, _):
     def closure():
         optimizer.zero_grad()
@@ -70,14 +78,3 @@ def with_closure(model, optimizer, batch, _):
         return loss
 
     assert optimizer.step(closure) > 0
-
-
-def back_in_training_mode(model, optimizer, batch, number):
-    plain(model.train(), optimizer, batch, number)
-
-
-def accumulating(model, optimizer, batch, number):
-    (loss_of(model, batch) / 2).backward()
-    if number % 2:
-        optimizer.step()
-        optimizer.zero_grad()

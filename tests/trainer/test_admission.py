@@ -16,6 +16,7 @@ from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from skerry.trainer.scoring import site_info
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 FAR, LATE = far_reason("feature 0", "is 986 times smaller than the fleet's"), "it started late or lost its disk"
 
@@ -94,7 +95,7 @@ def test_a_site_without_a_verdict_compares_its_readings_with_the_averages_scales
             pytest.raises(Stopped),
             skerry.join(site.bundle, model, torch.optim.SGD(model.parameters()), rows=400) as run,
         ):
-            list(run.batches([(rows.features, rows.labels)]))
+            list(run.batches(loader_of(rows.features, rows.labels)))
     else:
         assert jobs.run_job("train", site.bundle) is None
     assert verdicts == [units == (1, 1)] * 2 + [False]

@@ -8,6 +8,7 @@ from skerry.learning.gossip.mixer import Mixer
 from skerry.trainer.daemon_link import Stopped
 from skerry.workloads import tiny
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 
 def test_its_scales_follow_the_clock(tmp_path, monkeypatch):
@@ -24,6 +25,6 @@ def test_its_scales_follow_the_clock(tmp_path, monkeypatch):
     resume, mixers, looks = Mixer.resume, [], []
     monkeypatch.setattr(Mixer, "resume", resume_early)
     monkeypatch.setattr(Mixer, "lacks_model", property(lacks_model))
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, torch.optim.SGD(model.parameters()), rows=100) as run:
-        next(run.batches([(torch.zeros(8, 2), torch.zeros(8))] * 20))
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, torch.optim.SGD(model.parameters()), rows=160) as run:
+        next(run.batches(loader_of(torch.zeros(160, 2), torch.zeros(160), size=8)))
     assert mixers[0].scales._progress == pytest.approx(0.9)

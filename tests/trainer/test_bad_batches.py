@@ -11,6 +11,7 @@ from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.run import Run
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 TASK = """
 import torch
@@ -37,10 +38,10 @@ def test_a_loop_that_leaves_out_a_batch_of_nan_keeps_its_other_steps(tmp_path, m
     site.stop_at, model = 40, load_task(tmp_path / "task.py").build_model()
     monkeypatch.setattr(Run, "_roll_back", lambda _: pytest.fail("it rolled back, and would now rest"))
     optimizer = torch.optim.Adam(model.parameters())
-    batches = [torch.randn(16, 4) * (torch.nan if number % 10 == 5 else 1) for number in range(40)]
+    rows = torch.randn(640, 4)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=640) as run:
-        for features in run.batches(batches):
-            loss = nn.functional.cross_entropy(model(features), (features[:, 0] > 0).long())
+        for number, (features, labels) in enumerate(run.batches(loader_of(rows, (rows[:, 0] > 0).long(), size=16))):
+            loss = nn.functional.cross_entropy(model(features * (torch.nan if number % 10 == 5 else 1)), labels)
             if loss.isfinite():
                 optimizer.zero_grad()
                 loss.backward()

@@ -1,9 +1,8 @@
 """A row that breaks its batch costs only itself: in training, in both kinds of passes, and in judging."""
 
 import math
-from functools import partial
 from types import SimpleNamespace
-from unittest.mock import MagicMock, Mock
+from unittest.mock import MagicMock
 
 import pytest
 import torch
@@ -22,10 +21,6 @@ from skerry.learning.whole.task_source import TaskSource
 from skerry.merge.seal.verdict import BREAKS
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
-from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
-from skerry.trainer.aligning.loop_guesses import loop_guesses
-from skerry.trainer.optimizers import OptimizerWatch
-from skerry.trainer.schedules import Schedules
 from skerry.trainer.stepper import Stepper
 from skerry.whole.steering import Steering
 from tests.merge.verdicts import judged, report
@@ -70,24 +65,11 @@ def gradients_of(task, data, model=None, site=0):
     return gradients
 
 
-def result(steps):
-    with pytest.raises(StopIteration) as end:
-        next(steps)
-    return end.value.value
-
-
-def sums_of(task, data, site=0, metric=None, final=GOOD, is_loop=False, average=WEAK):
+def sums_of(task, data, site=0, metric=None, final=GOOD, average=WEAK):
     gradients = gradients_of(task, data, model := linear(WEAK.weight.tolist()), site)
     states, training = {"average": state_of(average), "final": state_of(final)}, TrainingPlan(1, 32, 1.0, metric=metric)
     judging = Judging(SiteInfo(site, 4, "a", "", 0), len(data), training, model, states)
-    if not is_loop:
-        return judging.by_task(gradients)
-    withheld, shift = Mock(judging=lambda: in_order(data, 32)), MagicMock(adjust=lambda _: None, trouble=None)
-    loop = LoopGradients(
-        Loop(model, OptimizerWatch(model), task.loss), iter(()), withheld, Schedules([]), shift, Mock()
-    )
-    objective = gradients.objective
-    return result(judging.by_loop(loop, task, objective, partial(loop_guesses, model, loop, objective)))
+    return judging.by_task(gradients)
 
 
 def stream(data):
@@ -109,11 +91,11 @@ def test_training_keeps_the_other_rows_of_a_streams_batch(loss):
 
 
 @pytest.mark.parametrize("loss", [raising, undefined])
-@pytest.mark.parametrize("form", ["tensors", "stream", "loop"])
+@pytest.mark.parametrize("form", ["tensors", "stream"])
 def test_bad_rows_are_counted_and_the_others_judge(loss, form):
     task = task_with(loss, site_heldout=lambda site: rows(1000, every=100))
     data = rows(every=50)
-    sums = sums_of(task, stream(data) if form == "stream" else data, is_loop=form == "loop")
+    sums = sums_of(task, stream(data) if form == "stream" else data)
     scores = report(sums)
     assert judged(sums).ships and scores.final > 95 and math.isfinite(scores.final_loss) and not sums.gaps
     assert scores.heldout.rows == 990 and scores.skipped_rows > 10
@@ -124,10 +106,10 @@ def test_bad_rows_are_counted_and_the_others_judge(loss, form):
 def test_whole_passes_get_gradients_and_steer_although_every_batch_has_a_bad_row(loss, form):
     gradients = gradients_of(task_with(loss), form(rows(every=8)))
     source = TaskSource(gradients, gradients._model, 0, None)
-    assert source.begin_pass(Steering(), 64) and 40 < result(source.backward()).rows < 64
+    assert source.begin_pass(Steering(), 64) and 40 < source.backward().rows < 64
     assert gradients._model.weight.grad.isfinite().all()
-    assert (steering := result(source.steering_loss())).rows and math.isfinite(steering.sum)
-    assert result(source.fit(16))
+    assert (steering := source.steering_loss()).rows and math.isfinite(steering.sum)
+    assert source.fit(16)
 
 
 @pytest.mark.parametrize("is_whole", [False, True])
@@ -142,7 +124,7 @@ def test_a_batch_that_fails_does_not_rewind_a_stream_or_end_a_pass(is_whole):
     source, aligner = TaskSource(gradients, gradients._model, 0, None), MagicMock(wanted_rows=64, round=0)
     for _ in range(10):
         if is_whole:
-            assert source.begin_pass(Steering(), 64) and result(source.backward()).rows == 64
+            assert source.begin_pass(Steering(), 64) and source.backward().rows == 64
         else:
             gradients.add_to(aligner)
     assert max(seen) > 0.7 and aligner.add_gradient.call_count == 10 * (not is_whole)
@@ -158,19 +140,17 @@ def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes(part, gap):
     assert (source._chances > 0).sum() == sum(source.classes.values())
 
 
-@pytest.mark.parametrize("is_loop", [False, True])
 @pytest.mark.parametrize(("spiked", "every", "ships"), [(1, 20, True), (4, 20, True), (4, 1, False)])
-def test_rows_that_only_the_correction_cannot_score_count_against_it_and_are_no_veto(is_loop, spiked, every, ships):
+def test_rows_that_only_the_correction_cannot_score_count_against_it_and_are_no_veto(spiked, every, ships):
     task = task_with(log_of_chances)
-    sums = pool(sums_of(task, rows(1000, every * (site < spiked)), site, is_loop=is_loop) for site in range(4))
+    sums = pool(sums_of(task, rows(1000, every * (site < spiked)), site) for site in range(4))
     assert judged(sums)[:2] == (ships, None if ships else BREAKS)
     assert report(sums).unchecked[0].startswith("a left out" if spiked == 1 else "a, b, c, d left out")
 
 
-@pytest.mark.parametrize("is_loop", [False, True])
-def test_a_correction_that_mends_an_average_without_a_finite_loss_ships(is_loop):
+def test_a_correction_that_mends_an_average_without_a_finite_loss_ships():
     broken = linear(torch.zeros(3, 3).tolist(), [math.nan, 0, 0])
-    sums = sums_of(task_with(raising), rows(1000), is_loop=is_loop, average=broken)
+    sums = sums_of(task_with(raising), rows(1000), average=broken)
     assert judged(sums).ships and not sums.gaps
 
 

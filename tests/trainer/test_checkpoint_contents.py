@@ -3,7 +3,6 @@
 The daemon here is a stand-in that only gives the clock, so that a program can be stopped at any step, many times over.
 """
 
-import itertools
 import random
 import time
 from collections import defaultdict, deque
@@ -14,7 +13,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 from torch import nn
-from torch.utils.data import DataLoader, IterableDataset, TensorDataset
+from torch.utils.data import DataLoader, TensorDataset, default_collate
 
 import skerry
 from skerry.daemon.checkpoints import Checkpoints
@@ -22,7 +21,6 @@ from skerry.errors import BadInput, RunFailed
 from skerry.tasks.undo import seed_random_state
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
-from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.tree import flatten, unflatten
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
@@ -123,13 +121,6 @@ def test_stops_at_any_steps_give_a_task_the_weights_of_an_uninterrupted_run(lone
     assert_stops_change_nothing(site, lambda: jobs.train(site.bundle, "cpu"))
 
 
-class Buffered(IterableDataset):
-    def __iter__(self):
-        left = list(TensorDataset(*task.rows(0, 300)))
-        while left:
-            yield left.pop(int(torch.randint(len(left), ())))
-
-
 class Notes:
     def __init__(self, **state):
         self.state = state
@@ -141,11 +132,11 @@ class Notes:
         self.state = state
 
 
-def loop(site, data, every=1, rows=300, **extra):
+def loop(site, data, every=1, **extra):
     seed_random_state([0])
     model = task.build_model()
     optimizer = torch.optim.Adam(model.parameters())
-    with skerry.join(site.bundle, model, optimizer, rows=rows, extra=extra) as run:
+    with skerry.join(site.bundle, model, optimizer, extra=extra) as run:
         for number, (features, labels) in enumerate(run.batches(data), 1):
             nn.functional.cross_entropy(model(features), labels).backward()
             if number % every == 0:
@@ -154,11 +145,37 @@ def loop(site, data, every=1, rows=300, **extra):
     return run
 
 
-def loader():
-    return DataLoader(TensorDataset(*task.rows(0, 300)), 16, shuffle=True)
+def loader(rows=300):
+    return DataLoader(TensorDataset(*task.rows(0, rows)), 16, shuffle=True)
 
 
-@pytest.mark.parametrize(("data", "every"), [(loader, 1), (loader, 4), (lambda: DataLoader(Buffered(), 16), 1)])
+class Noised(TensorDataset):
+    def __getitem__(self, index):
+        features, label = super().__getitem__(index)
+        return features + (torch.rand(()) + np.random.rand() + random.random()) / 99, label
+
+
+def noised(**options):
+    return DataLoader(Noised(*task.rows(0, 300)), 16, shuffle=True, **options)
+
+
+def prepared():
+    from accelerate.data_loader import prepare_data_loader
+
+    return prepare_data_loader(noised(), num_processes=1, process_index=0, use_seedable_sampler=True, data_seed=1)
+
+
+LOADERS = {
+    "plain": loader,
+    "prepared": prepared,
+    "own generator": lambda: noised(generator=torch.Generator().manual_seed(1)),
+    "persistent workers": lambda: noised(num_workers=1, persistent_workers=True),
+}
+
+
+@pytest.mark.parametrize(
+    ("data", "every"), [*((each, 1) for each in LOADERS.values()), (loader, 4)], ids=[*LOADERS, "adds up"]
+)
 def test_stops_at_any_steps_give_a_loop_the_weights_of_an_uninterrupted_run(lone, data, every):
     site = lone(steps=400)
     assert_stops_change_nothing(site, lambda: loop(site, data(), every))
@@ -168,7 +185,7 @@ def test_a_stop_inside_an_update_of_several_batches_counts_none_of_them(lone):
     site = lone(steps=None, updates=2048)
     site.stop_at = 11
     with pytest.raises(Stopped):
-        loop(site, loader(), rows=8192)  # so each update takes four batches
+        loop(site, loader(8192))  # so each update takes four batches
     assert site.last().label.steps == unflatten(site.last().rest)["feed"]["drawn"] == 8
 
 
@@ -176,7 +193,7 @@ def test_a_restart_on_fewer_rows_is_as_far_through_its_updates_as_before(lone):
     site = lone(steps=None, updates=8192)
     site.stop_at = 64
     with pytest.raises(Stopped):
-        loop(site, loader(), rows=65536)
+        loop(site, loader(65536))
     done = unflatten(site.last().rest)["feed"]["updates"]
     model = task.build_model()
     with skerry.join(site.bundle, model, torch.optim.Adam(model.parameters()), rows=300) as run:
@@ -196,17 +213,18 @@ def test_a_loop_that_has_trained_and_finds_too_few_rows_fails_rather_than_rest(l
     with_stops(site, lambda: loop(site, loader()), [])
     site.stop_at += 1
     with pytest.raises(RunFailed, match="Run this again"):
-        loop(site, loader(), rows=6)
+        loop(site, loader(6))
 
 
 def test_what_no_checkpoint_can_hold_is_refused_after_the_first_update(lone):
     site, notes = lone(steps=400), Notes()
 
-    def batches(_):
-        while True:
+    def collate(rows):
+        if site.statuses[-1].state == "training":
             notes.state["open file"] = time
-            yield task.rows(0, 16)
+        return default_collate(rows)
 
+    batches = DataLoader(loader().dataset, 16, collate_fn=collate)
     with pytest.raises(BadInput, match="cannot hold a module"):
         loop(site, batches, notes=notes)
     assert site.statuses[-1].steps == 1
@@ -299,8 +317,8 @@ def test_a_loop_that_moves_the_weights_by_itself_keeps_its_steps(lone, optimized
 def test_a_loop_that_never_updates_again_says_so(lone):
     site, model = lone(steps=2000), task.build_model()
     site.stop_at, optimizer = 1100, torch.optim.SGD(model.parameters())
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300) as run:
-        for _ in run.batches(loader()):
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, loss="task") as run:
+        for _ in run.batches(DataLoader(loader().dataset, 64)):
             optimizer.step() if not run.steps else None
     assert site.statuses[-1].steps == 1 and "without a checkpoint" in site.statuses[-1].problem
 
@@ -336,99 +354,6 @@ def test_a_rollback_may_pass_the_step_at_which_a_group_was_added(lone):
         with pytest.raises(Stopped):
             unfreezing(site, lambda steps: steps >= 20, spoils_at=spoils_at)
     assert site.statuses[-1].rollbacks == 1 and np.isfinite(site.last().weights["0.bias"]).all()
-
-
-class Draws(TensorDataset):
-    def __len__(self):
-        return 20
-
-    def __getitem__(self, index):
-        return super().__getitem__(15 * index + int(torch.randint(15, ())))
-
-
-class Own(TensorDataset):
-    pass
-
-
-def mostly_gaps():
-    features, labels = task.rows(0, 300)
-    features[3:] = torch.nan
-    return DataLoader(TensorDataset(features, labels), 1)
-
-
-@pytest.mark.parametrize(
-    ("data", "is_refused"),
-    [
-        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 3)), 16), True, id="three rows"),
-        pytest.param(mostly_gaps, True, id="three usable rows"),
-        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 64)), 2), False, id="small batches"),
-        pytest.param(lambda: [task.rows(0, 64)], False, id="one batch"),
-        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 60)), 32, True, drop_last=True), False, id="drop"),
-        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 48)), 1, True), False, id="just enough"),
-        pytest.param(lambda: DataLoader(Draws(*task.rows(0, 300)), 10), False, id="draws"),
-        pytest.param(lambda: [task.rows(0, 3)], True, id="three rows in a list"),
-        pytest.param(lambda: DataLoader(Own(*task.rows(0, 20)), 8, True), True, id="twenty rows in a Dataset"),
-        pytest.param(lambda: DataLoader(Own(*task.rows(0, 60)), 32, True, drop_last=True), False, id="own drop"),
-        pytest.param(lambda: [task.rows(0, 3)] * 100, False, id="rows that repeat"),
-    ],
-)
-def test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused):
-    site = lone(steps=400)
-    with_stops(site, lambda: loop(site, data(), rows=300), [2])
-    assert ("training.least_rows" in (site.last().label.refused or "")) == is_refused
-    assert ("training.least_rows" in (site.statuses[-1].problem or "")) == is_refused
-
-
-class Noised(TensorDataset):
-    def __getitem__(self, index):
-        features, label = super().__getitem__(index)
-        return features + 0.01 * torch.randn_like(features), label
-
-
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such batches could hold all the stated rows")
-
-
-@pytest.mark.parametrize(
-    "data",
-    [
-        pytest.param(lambda: DataLoader(Noised(*task.rows(0, 3)), 3), id="noised", marks=UNSEEN),
-        pytest.param(lambda: lambda _: itertools.repeat(task.rows(0, 3)), id="from a function"),
-        pytest.param(lambda: lambda _: itertools.cycle(DataLoader(Own(*task.rows(0, 3)), 2)), id="in a cycle"),
-    ],
-)
-def test_a_loop_of_three_rows_is_refused_whatever_its_batches_are_like(lone, data):
-    test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused=True)
-
-
-@pytest.mark.parametrize(
-    "order",
-    [range(48), random.Random(0).choices(range(2), k=300), [0] * 30 + [1] * 30, [0, 1] * 30 + [2]],
-    ids=["just enough", "two kinds", "sorted", "in turns at first"],
-)
-def test_a_functions_rows_count_though_they_are_alike(order):
-    size = LoopSize(48)
-    size.take_loader(lambda _: ())
-    for kind in order:
-        size.offer((torch.full((1, 4), kind), torch.zeros(1)), begins_epoch=False)
-        size.count()
-    assert size.rows is None
-
-
-@pytest.mark.parametrize(
-    "data",
-    [lambda *rows: [rows], lambda *rows: DataLoader(TensorDataset(*rows), 2)],
-    ids=["time first", "items that are tables"],
-)
-def test_a_loop_is_not_refused_for_the_first_axis_of_its_batches(lone, data):
-    site = lone("def build_model(): return nn.Linear(4, 1)", steps=400)
-    site.stop_at, features = 20, torch.randn(12, 200, 4)
-    optimizer = torch.optim.Adam((model := nn.Linear(4, 1)).parameters())
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=200) as run:
-        for inputs, targets in run.batches(data(features, features[..., :1])):
-            optimizer.zero_grad()
-            nn.functional.mse_loss(model(inputs), targets).backward()
-            optimizer.step()
-    assert site.last().label.steps == 20 and not site.last().label.refused
 
 
 def test_a_task_whose_loss_stays_nan_on_sound_weights_fails_so_that_it_is_restarted(lone):

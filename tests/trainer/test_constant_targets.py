@@ -13,6 +13,7 @@ from skerry.trainer.initial import site_info, site_task
 from tests.contracts import FLAGS as OF_FLAGS
 from tests.contracts import printed_line, stating
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 IDLE = """
 import torch
@@ -87,8 +88,10 @@ def looped(site, labels, stops=(40, 50)):
     for site.stop_at in stops:
         model = site_task(site.bundle).build_model()
         optimizer = torch.optim.SGD(model.parameters())
-        with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=400) as run:
-            for features, targets in run.batches([(torch.randn(len(labels), 3), labels)] * 4):
+        with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, loss="task") as run:
+            for features, targets in run.batches(
+                loader_of(torch.randn(4 * len(labels), 3), torch.cat([labels] * 4), size=len(labels))
+            ):
                 optimizer.zero_grad()
                 torch.nn.functional.mse_loss(model(features), targets.float()).backward()
                 optimizer.step()

@@ -25,6 +25,7 @@ from tests.learning.fleet import Site, mlp, plan_for, play_round
 from tests.tasks.test_valid_pytorch import task_with
 from tests.trainer import own_loop
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 STEPS, DEVICE = 240, "cuda"
 
@@ -178,7 +179,7 @@ def test_raw_units_are_checked_although_a_loops_loss_moves_its_batch(tmp_path, m
     site = lone_site(tmp_path, monkeypatch, UNSCALABLE, 60)
     task = site_task(site.bundle)
     model, rows = task._module.build_model().to(DEVICE), task._module.site_data(None)
-    optimizer, batches = torch.optim.AdamW(model.parameters()), list(zip(*(p.split(16) for p in rows), strict=True))
+    optimizer, batches = torch.optim.AdamW(model.parameters()), loader_of(*rows, size=16)
     with (
         pytest.raises(BadInput, match="the readings are in raw units"),
         skerry.join(site.bundle, model, optimizer, rows=400, loss=loss) as run,

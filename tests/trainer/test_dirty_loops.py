@@ -69,6 +69,16 @@ def test_a_loop_meets_a_wild_cell_as_it_is_and_goes_on_learning(tmp_path, monkey
     assert "far from" in site.statuses[-1].data_notes[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each visit of the cell moves the measured scales")
+def test_so_it_does_in_any_order_of_its_rows(tmp_path, monkeypatch):
+    site, (x, y) = lone(tmp_path, monkeypatch), rows(tmp_path)
+    x, y = x[y[:, 0] > 0], y[y[:, 0] > 0]
+    (dirty := x.clone())[5, 0] = 999999
+    torch.manual_seed(0)
+    model, _ = looped(site, dirty, y, lambda weights: torch.optim.SGD(weights, 0.01))
+    assert unexplained(model, x, y) < 0.05
+
+
 def test_a_loop_that_meets_far_targets_stops_and_names_the_line_to_add(tmp_path, monkeypatch):
     site = lone(tmp_path, monkeypatch)
     with pytest.raises(BadInput, match=r"site-0.*-9999.*Add target_range"):
@@ -107,7 +117,7 @@ def test_far_targets_stop_a_loop_whose_batches_are_dicts_and_whose_loss_is_unkno
         pytest.raises(BadInput, match="Add target_range"),
         skerry.join(site.bundle, model, optimizer, rows=2000) as run,
     ):
-        for batch in run.batches([{"y": b, "x": a} for a, b in zip(x.split(20), y.split(20), strict=True)]):
+        for batch in run.batches(DataLoader([{"y": b, "x": a} for a, b in zip(x, y, strict=True)], 20)):
             optimizer.zero_grad()
             nn.functional.mse_loss(model(batch["x"]), batch["y"]).backward()
             optimizer.step()

@@ -159,7 +159,6 @@ def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch, is
     assert site.last().label.weight == 20_000 and 0 < len(rows) - 20_000 * (not is_slow) < 20_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop keeps the weight that it stated")
 def test_a_loop_that_loses_most_of_its_rows_weighs_less(tmp_path, monkeypatch):
     site, model = LoneSite(tmp_path, monkeypatch, plain_task.__file__, steps=100, align=False), plain_task.build_model()
     site.stop_at, rows = 20, list(zip(*plain_task.rows(0, 1000), strict=True))

@@ -1,7 +1,5 @@
 """A loop that unfreezes or freezes a layer once goes on like that after a restart."""
 
-from types import SimpleNamespace
-
 import pytest
 import torch
 
@@ -10,15 +8,14 @@ from skerry.formats.whole import WholeSettings
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.whole.replica import Replica
-from skerry.merge.align.trainer_port import Read
 from skerry.tasks.conversion import convert
 from skerry.tasks.model import layout_of, state_of
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.frozen import Frozen
-from skerry.trainer.inbox import Inbox
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 
 @pytest.fixture
@@ -32,7 +29,7 @@ def trains_at(stop_at, site, model, at_first, flips_at=None):
     for weight in weights:
         weight.requires_grad_(at_first)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=100) as run:
-        for features, labels in run.batches([task.rows(0, 100)]):
+        for features, labels in run.batches(loader_of(*task.rows(0, 100))):
             for weight in weights * (run.steps == flips_at):
                 weight.requires_grad_(not at_first)
             optimizer.zero_grad()
@@ -52,39 +49,22 @@ def test_unless_the_program_was_mended(site):
         assert {*trains_at(stop_at, site, task.build_model(), trains)} == {trains}
 
 
-def test_a_site_that_lost_its_disk_aligns_what_its_peers_have_thawed(site, monkeypatch):
-    def average(_):
-        name, _ = next(model.named_parameters())
-        return (state := state_of(model)) | {name: state[name] + 1}
-
-    def obey(*_):
+@pytest.mark.parametrize("flips_at", [None, 2])
+@pytest.mark.parametrize("at_first", [False, True])
+def test_the_passes_get_gradients_for_all_that_the_task_trains_whatever_the_loop_has_frozen(
+    site, monkeypatch, at_first, flips_at
+):
+    def follow(_, gradients):
+        model.zero_grad()
+        gradients.backward(next(gradients.batches))
+        assert all(weight.grad.any() for weight in model.parameters())
         raise Stopped
 
-    monkeypatch.setattr(Inbox, "offer", lambda *_: Read())
-    monkeypatch.setattr(Follower, "_average", average)
-    monkeypatch.setattr(Follower, "_obey", obey)
-    monkeypatch.setattr("skerry.trainer.aligning.follower.is_admitted", lambda *_: True)
-    site.cutoff_at = 0
-    first, *others = trains_at(99, site, model := task.build_model(), at_first=False)
-    assert first and not any(others)
-
-
-@pytest.mark.parametrize(("rows_that_train", "thaws"), [(300, True), (50, False), (0, False)])
-def test_a_site_that_froze_a_layer_ahead_of_most_aligns_it(site, monkeypatch, rows_that_train, thaws):
-    def contributors(_):
-        own = site.last().label
-        peer = SimpleNamespace(weight=rows_that_train, unmoved="")
-        return [SimpleNamespace(weight=own.weight, unmoved=own.unmoved), peer]
-
-    def obey(*_):
-        raise Stopped
-
-    monkeypatch.setattr(Inbox, "offer", lambda *_: Read())
-    monkeypatch.setattr(Follower, "_obey", obey)
-    monkeypatch.setattr("skerry.trainer.aligning.follower.is_admitted", lambda *_: True)
-    monkeypatch.setattr("skerry.trainer.aligning.source.contributors_of", contributors)
-    site.cutoff_at = 6
-    assert {*trains_at(99, site, task.build_model(), at_first=True, flips_at=2)} == {thaws}
+    monkeypatch.setattr(Follower, "follow", follow)
+    site.cutoff_at, model = 6, task.build_model()
+    assert {*trains_at(99, site, model, at_first, flips_at)} == {at_first ^ bool(flips_at)}
+    is_named = "freeze it in build_model()" in (site.statuses[-1].problem or "")
+    assert is_named == bool(at_first and flips_at)
 
 
 def with_batchnorm(is_frozen):

@@ -83,7 +83,7 @@ def test_a_wrapper_still_sets_its_inner_optimizers_rate_after_a_restart(bundle):
     trainee = Trainee(bundle.plan, model, optimizer, 10, {}, lambda: state_of(model))
     trainee.resume(trainee.capture(0.5))
     optimizer.param_groups[0]["lr"] = 0.25
-    assert optimizer.inner.param_groups[0]["lr"] == 0.25 and trainee.schedulers(()) == [scheduler]
+    assert optimizer.inner.param_groups[0]["lr"] == 0.25 and trainee.schedulers() == [scheduler]
 
 
 def waits_for_the_model(path):

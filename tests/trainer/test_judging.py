@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import DataLoader, IterableDataset, TensorDataset, WeightedRandomSampler
+from torch.utils.data import IterableDataset
 
 from skerry.daemon.snapshot import suspects_of
 from skerry.data.batches import Rows, in_order
@@ -21,19 +21,15 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
-from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.whole.task_source import task_fit
 from skerry.merge.seal.verdict import Standing, verdict
-from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.contract import PLAIN, Contract, Other, Quantities
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.tasks.objective import Objective
-from skerry.tasks.scoring import predictions
 from skerry.trainer.aligning import judging
-from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
@@ -74,9 +70,8 @@ def judge(monkeypatch):
             for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
                 gradients.see(batch, 32)
             bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="", settings=Mock(stuck=None))
-            with pytest.raises(StopIteration) as end:
-                next(judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final)))
-            found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(end.value.value), type=Withheld))
+            sums = judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final))
+            found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(sums), type=Withheld))
         return found
 
     torch.manual_seed(0)
@@ -253,21 +248,6 @@ def test_a_fleet_of_622_rows_does_not_ship_a_loss_of_two_points(judge):
     assert not any(each.ships for each in verdicts_on_622_rows(judge))
 
 
-def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
-    def found(copies):
-        monkeypatch.setattr(
-            Withholding,
-            "cut",
-            lambda *_: NO_CUT._replace(judging=np.tile(np.arange(4), copies), weights=np.ones(4 * copies)),
-        )
-        monkeypatch.setattr(TaskGradients, "repeats", copies)
-        (sums,) = judge([Rows(torch.eye(3)[[0, 0, 0, 1] * 25], torch.tensor([0, 0, 0, 1] * 25))], lazy, good)
-        return sums.vote.rows, sums.vote.lead.standard_errors
-
-    good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [1.0, 0, 0])
-    assert found(8) == found(1) == (4, 1)
-
-
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
     def exploding(model, batch):
         model.weight.data *= 1e6
@@ -436,30 +416,6 @@ def test_rows_with_copies_in_training_do_not_judge_but_held_out_ones_do(judge, m
     assert improves(pool(judge(sites, linear([[8]]), linear([[10]]), site_heldout=lambda site: climate(site.index))))
 
 
-@pytest.mark.parametrize(("scale", "noise", "judges"), [(1, 0, True), (1, 0.5, True), (4, 0, False)])
-def test_held_out_rows_do_not_judge_a_loop_that_scales_its_inputs(scale, noise, judges):
-    """On its raw rows the model still beats a constant, but it will never meet such rows."""
-    torch.manual_seed(0)
-    scales, model = torch.tensor([scale, 1.0]), linear(torch.eye(2).tolist())
-    withheld, heldout = (Rows(each * scales, each.argmax(1)) for each in torch.randn(2, 200, 2))
-    task = load_task("skerry.tasks.tiny")
-    task._module = SimpleNamespace(site_heldout=lambda site: heldout)
-    objective, batches = task.objective(model, withheld), list(in_order(withheld, 50))
-
-    def loop(batches):
-        yield from ()
-        scaled = [(x / scales + noise * torch.randn(x.shape), y) for x, y in batches]
-        return 1.0, [1.0] * len(batches), list(predictions(objective, model, scaled))
-
-    site, training = SiteInfo(0, 1, "a", "", 0), TrainingPlan(1, 32, 1.0, least_rows=16)
-    gradients = Mock(judging=batches, repeats=1, is_sampled=False, doubt="", shift=Mock(adjust=lambda _: None))
-    with pytest.raises(StopIteration) as end:
-        next(
-            Judging(site, 5000, training, model, {"average": state_of(model)}).by_loop(gradients, task, objective, loop)
-        )
-    assert end.value.value.final and bool(end.value.value.heldout) == judges
-
-
 @pytest.mark.parametrize("random_rows", [0, 6000])
 def test_a_site_whose_newest_labels_are_random_is_a_suspect(judge, random_rows):
     labels = torch.multinomial(torch.tensor([0.94, 0.02, 0.02, 0.02]).expand(4, 4), 18_000, replacement=True)
@@ -468,34 +424,6 @@ def test_a_site_whose_newest_labels_are_random_is_a_suspect(judge, random_rows):
     pooled = pool(judge(list(map(Rows, features, labels)), model, model, parent=model))
     card = scorecard(pooled, TrainingPlan(1, 32, 1.0), NAMES)
     assert [each.site for each in suspects_of([], card)] == ["d"] * bool(random_rows), card.sites
-
-
-@pytest.mark.parametrize("is_balanced", [False, True])
-def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sampler(is_balanced):
-    def judged(site):
-        labels = torch.multinomial(torch.tensor([0.94, 0.03, 0.03]), 4000, replacement=True)
-        data = TensorDataset(torch.eye(3)[labels] + 0.3 * torch.randn(4000, 3), labels)
-        sampler = WeightedRandomSampler(1 / labels.bincount()[labels], 4000) if is_balanced else None
-        _, withheld = split_loader(DataLoader(data, 32, not is_balanced, sampler), withholding(site))
-        objective, batches = task.objective(model, data), list(withheld.judging())
-
-        def loop(batches):
-            yield from ()
-            return 1.0, [1.0] * len(batches), list(predictions(objective, model, batches))
-
-        gradients = Mock(judging=batches, repeats=withheld.repeats, doubt=withheld.doubt, is_sampled=False)
-        gradients.shift.adjust.return_value = None
-        judging = Judging(SiteInfo(site, 4, NAMES[site], "", 0), 4000, training, model, {"average": state_of(model)})
-        with pytest.raises(StopIteration) as end:
-            next(judging.by_loop(gradients, None, objective, loop))
-        return end.value.value
-
-    torch.manual_seed(0)
-    task, model = load_task("skerry.tasks.tiny"), linear(torch.eye(3).tolist())
-    training = TrainingPlan(1, 32, 1.0, least_rows=LEAST_ROWS)
-    pooled = pool(map(judged, range(4)))
-    assert (scores := report(pooled, least_rows=LEAST_ROWS)), pooled.vote
-    assert scores.final > 90
 
 
 @pytest.mark.parametrize("sign", [1, -1])

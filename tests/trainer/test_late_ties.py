@@ -56,7 +56,7 @@ def test_a_tie_inside_join_gets_into_no_checkpoint(tmp_path, monkeypatch, tie):
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     with pytest.raises(BadInput, match=REFUSAL), skerry.join(site.bundle, model, optimizer, rows=100) as run:
         exec(tie, {"self": model})
-        for rows in run.batches([torch.randn(16, 8)]):
+        for rows in run.batches(torch.utils.data.DataLoader(torch.randn(100, 8), 16)):
             optimizer.zero_grad()
             nn.functional.mse_loss(model(rows), rows).backward()
             optimizer.step()

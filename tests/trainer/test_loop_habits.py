@@ -1,7 +1,7 @@
 """What a loop or a model does besides descending its loss holds in the passes, also after a restart."""
 
+import copy
 from functools import partial
-from unittest.mock import MagicMock
 
 import pytest
 import torch
@@ -15,10 +15,8 @@ from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from skerry.trainer.optimizers import OptimizerWatch
 from tests.tasks.test_valid_pytorch import task_with
-from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
-from tests.trainer.loops import Lookahead, loss_of, plain
-from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model
+from tests.trainer.loops import BATCHES, Lookahead, SharpnessAware, loader_of, loss_of, new_model, plain, with_closure
 
 
 def clamps(least, every):
@@ -100,42 +98,11 @@ def test_a_layer_that_bounds_itself_needs_no_project():
     assert found_in(plain, 40, model=convert(model, traced(layout_of(model), model))) is None
 
 
-def test_a_validation_leaves_batchnorm_in_eval_mode():
-    def body(model, optimizer, batch, number):
-        plain(model, optimizer, batch, number)
-        model.train()
-
-    model = new_model()
-    gradients, loop = gradients_of(model)
-    drive(loop, gradients.add_to(Recorder(model, 32), lambda: True), body, torch.optim.SGD(model.parameters()))
-    torch.testing.assert_close(model.state_dict(), new_model().state_dict())
-
-
 def test_a_constant_buffer_leaves_a_model_in_training_mode():
     model = new_model().train()
     model.register_buffer("class_weights", torch.ones(3))
     set_modes(convert(model, traced(layout_of(model), model).unscaled), dropout=True)
     assert model.training and not model[1].training
-
-
-def test_a_loop_that_is_run_again_after_the_cutoff_knows_its_loss_and_judges_by_the_same_batches(tmp_path, monkeypatch):
-    site, seen = LoneSite(tmp_path, monkeypatch, task.__file__, steps=400), []
-    site.cutoff_at = 40
-    loader = torch.utils.data.DataLoader(range(20), None, shuffle=True, collate_fn=lambda seed: task.rows(seed, 16))
-    monkeypatch.setattr("skerry.trainer.run.Follower", MagicMock())
-    for seed in range(2):
-        torch.manual_seed(seed)
-        model = task.build_model()
-        optimizer = torch.optim.SGD(model.parameters())
-        with skerry.join(site.bundle, model, optimizer, rows=320) as run:
-            for batch in run.batches(loader):
-                task.loss(model, batch).backward()
-                optimizer.step()
-            gradients = run._source.gradients(loop_is_running=False)
-            assert gradients.absence is None
-            seen.append(gradients.judging)
-    assert seen[0]
-    torch.testing.assert_close(*seen)
 
 
 @pytest.mark.parametrize("enters_it_again", [False, True])
@@ -151,6 +118,53 @@ def test_a_loop_that_never_leaves_eval_mode_has_its_readings_and_targets_standar
     rows, site.stop_at = site_task(site.bundle)._module.site_data(None), 100
     optimizer = torch.optim.Adam(model.parameters(), 0.03)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=400) as run:
-        for batch in run.batches([rows]):
+        for batch in run.batches(loader_of(*rows)):
             plain(model.eval() if enters_it_again else model, optimizer, batch, 0)
     assert loss_of(model, rows) < 0.01 * rows[1].var() and not model[1].training
+
+
+def trained(model, optimizer, body):
+    """The watch of a loop that has trained for a while, with the model as it was before."""
+    watch, before = OptimizerWatch(model), copy.deepcopy(model.state_dict())
+    with watch.watching():
+        for number, batch in enumerate(BATCHES):
+            watch.begin_batch(number, True)
+            body(model, optimizer, batch, number)
+            watch.end_batch()
+    model.load_state_dict(before)
+    return watch
+
+
+@pytest.mark.parametrize("second", ["one loss", "rival", "takes over"])
+def test_two_optimizers_are_rivals_only_if_they_follow_different_losses(second):
+    model = new_model()
+    parts = (model, model) if second == "takes over" else (model[:2], model[2:])
+    optimizers = [torch.optim.SGD(part.parameters()) for part in parts]
+
+    def body(model, _, batch, number):
+        loss_of(model, batch).backward()
+        optimizers[0].step()
+        if second != "one loss":
+            (-loss_of(model, batch)).backward()
+        optimizers[1].step()
+
+    assert bool(trained(model, None, body).rivalry) == (second == "rival")
+    assert not any(parameter._post_accumulate_grad_hooks for parameter in model.parameters())
+
+
+@pytest.mark.parametrize(
+    ("kind", "constrain", "is_found"),
+    [
+        (torch.optim.SGD, lambda weight: weight.mul_(torch.tensor([1, 0])), True),
+        (torch.optim.SGD, lambda weight: weight.abs_(), True),
+        (SharpnessAware, lambda weight: None, False),
+    ],
+)
+def test_a_constraint_is_found_although_it_leaves_the_norm_as_it_is(kind, constrain, is_found):
+    def body(model, optimizer, batch, number):
+        with_closure(model, optimizer, batch, number)
+        constrain(model[0].weight.data)
+
+    model = new_model()
+    model[0].weight.data.abs_()[:, 1] = 0
+    assert bool(trained(model, kind(model.parameters(), 1e-4), body).constraints.changes) == is_found

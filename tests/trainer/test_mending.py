@@ -15,6 +15,7 @@ from skerry.trainer.mending import Built
 from skerry.trainer.tree import unflatten
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 from tests.trainer.test_checkpoint_contents import TASK
 
 
@@ -24,7 +25,7 @@ def settings_at(stop_at, site, build, schedule, is_inside=False):
     scheduler = None if is_inside else schedule(optimizer)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=100) as run:
         scheduler = scheduler or schedule(optimizer)
-        for features, labels in run.batches([task.rows(0, 100)]):
+        for features, labels in run.batches(loader_of(*task.rows(0, 100))):
             optimizer.zero_grad()
             torch.nn.functional.cross_entropy(model(features), labels).backward()
             optimizer.step()

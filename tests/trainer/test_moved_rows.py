@@ -45,8 +45,8 @@ def by_loop(site, _, rows):
             cross_entropy(model(features), labels).backward()
             optimizer.step()
             optimizer.zero_grad()
-    assert not run._source._withheld.doubt
-    return run._source._withheld.judging()
+    assert not run._source.gradients().doubt
+    return run._source.gradients().judging
 
 
 @pytest.mark.parametrize("is_next_run", [False, True])

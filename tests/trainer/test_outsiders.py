@@ -32,7 +32,10 @@ def train(site, stop_at, name=lambda critic, optimizer: {}, *, is_joint=False, i
     site.stop_at, model, critic, seen = stop_at, task.build_model(), nn.Linear(1, 1), []
     optimizer = torch.optim.Adam([*model.parameters(), *(critic.parameters() if is_joint else ())])
     other = torch.optim.Adam(critic.parameters())
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300, extra=name(critic, other)) as run:
+    with (
+        pytest.raises(Stopped),
+        skerry.join(site.bundle, model, optimizer, loss="task", extra=name(critic, other)) as run,
+    ):
         for features, labels in run.batches(loader()):
             if is_passing:
                 other = torch.optim.Adam((critic := nn.Linear(1, 1)).parameters())
@@ -74,7 +77,7 @@ def test_one_that_lasts_for_a_batch_is_not(site):
 def train_beside(site, after_step, head=None):
     site.stop_at, model, head = 40 if site.statuses else 20, task.build_model(), head or nn.Identity()
     optimizer = torch.optim.Adam([*model.parameters(), *head.parameters()])
-    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300) as run:
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, loss="task") as run:
         for features, labels in run.batches(loader()):
             nn.functional.cross_entropy(head(model(features)), labels).backward()
             optimizer.step()

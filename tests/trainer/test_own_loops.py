@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 
 import pytest
 import torch
@@ -34,7 +35,7 @@ def sums_losses(path, steps_first):
             optimizer.zero_grad()
             losses.clear()
 
-    with skerry.join(path, torch.compile(model, backend="eager"), optimizer, rows=400) as run:
+    with skerry.join(path, torch.compile(model, backend="eager"), optimizer, loss="task") as run:
         for features, labels in run.batches(loader):
             if steps_first:  # so that a forward pass is open whenever the loop asks for a batch
                 step_if_due()
@@ -69,7 +70,7 @@ class OneUnreadable(Dataset):
         return 400
 
     def __getitem__(self, index):
-        return float(task.SECRET) if index == 77 else self.rows[index]
+        return float(task.SECRET) if index == 200 else self.rows[index]
 
 
 def reads_a_bad_row(path):
@@ -91,16 +92,16 @@ def validates_by_steps(path):
             cross_entropy(model(features), labels).backward()
             optimizer.step()
             seen.append(run.steps)
-        assert seen == list(range(len(seen))) and len(seen) > run.steps
+        assert seen == list(range(len(seen))) and len(seen) == run.steps
         run.final_model()
 
 
 def hands_in_its_loss_and_leaves_early(path):
     model, optimizer, loader = parts()
-    calls = itertools.count()
+    calls, is_over = itertools.count(), False
 
     def loss(model, batch):
-        if next(calls) in (0, 1):
+        if is_over and torch.is_grad_enabled() and next(calls) in (0, 1):
             float(task.SECRET)
         return cross_entropy(model(batch[0]), batch[1])
 
@@ -109,6 +110,7 @@ def hands_in_its_loss_and_leaves_early(path):
             optimizer.zero_grad()
             cross_entropy(model(features), labels).backward()
             optimizer.step()
+        is_over = True
         run.final_model()
     assert next(calls) > 8
 
@@ -166,8 +168,9 @@ def test_the_first_bad_batch_rolls_everything_back_and_later_ones_are_skipped(fl
 def test_a_batch_that_cannot_be_read_is_counted_and_is_no_step(fleet):
     site = fleet["bad row"]
     trainer = site.status.trainer
-    assert trainer.skipped_batches == (trainer.steps + trainer.skipped_batches + 15) // 20 > 0  # five are withheld
-    assert "batch 5: ValueError" in trainer.skip_cause
+    epochs = (trainer.steps + trainer.skipped_batches) / 22  # three batches' rows are withheld
+    assert 0 < epochs - 1 < trainer.skipped_batches < 1.2 * epochs  # the row may also fill up an epoch's last batch
+    assert re.match(r"batch \d+: ValueError", trainer.skip_cause)
     assert task.SECRET not in json.dumps(site.events("skipped")) + site.output("status.json")
 
 

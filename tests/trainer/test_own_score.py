@@ -57,7 +57,7 @@ def test_the_fleets_rows_and_too_few_of_its_own_give_no_score(tmp_path, monkeypa
     assert site.last().label.own_scores.heldout == 100
 
 
-def test_a_loop_has_a_score_on_held_out_rows_and_its_model_never_meets_them(tmp_path, monkeypatch):
+def test_a_loop_has_a_score_on_withheld_and_held_out_rows_and_its_model_never_meets_them(tmp_path, monkeypatch):
     task = site_task((site := lone_site(tmp_path, monkeypatch)).bundle)
     model, data, sizes = task.build_model(), task.site_data(site_info(site.bundle)), set()
     optimizer = torch.optim.Adam(model.parameters(), 0.03)
@@ -69,7 +69,7 @@ def test_a_loop_has_a_score_on_held_out_rows_and_its_model_never_meets_them(tmp_
             torch.nn.functional.cross_entropy(model(features), labels).backward()
             optimizer.step()
     scores = site.last().label.own_scores
-    assert scores.withheld == 100 and 38 < scores.heldout < 50 and max(sizes) == 16
+    assert 60 < scores.withheld < 90 and 38 < scores.heldout < 50 and max(sizes) == 16
 
 
 @pytest.mark.parametrize(("steps", "age"), [(100, 0.01), (10, 0.5)], ids=["it trains on", "it takes its peers' model"])

@@ -10,7 +10,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.reporting import scorecard
 from skerry.formats.scorecard import Unjudged
 from skerry.formats.setbacks import setbacks
-from skerry.learning.align.parents_classes import with_made_rows
+from skerry.learning.align.parents_classes import add_made_rows
 from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning.judging import maker_of
@@ -53,21 +53,17 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     torch.manual_seed(0)
     parent, (features, labels) = trained(build_model(bundle, site_task(bundle)), 3), rows(2)
 
-    def judging():
-        yield parent(features)
-        return recalls([500, 500, 0, 0], 0.9, 0.93)
+    sums = recalls([500, 500, 0, 0], 0.9, 0.93)
 
     gradients = SimpleNamespace(judging=[(scale * features, labels)])
     states = {"parent": state_of(parent), "average": state_of(parent), "final": state_of(trained(parent, classes))}
-    next(steps := with_made_rows(judging(), maker_of(bundle, parent), parent, gradients, states))
-    with pytest.raises(StopIteration) as end:
-        next(steps)
-    _, made, tried, *_ = end.value.value.made.sums
+    found = add_made_rows(sums, maker_of(bundle, parent), parent, gradients, states)
+    _, made, tried, *_ = found.made.sums
     assert made[2] > tried[2] / 2 and tried[3] > 0 == made[3]
-    assert judged(end.value.value).trouble == trouble
-    card = scorecard(end.value.value, bundle.plan.training, ["north"])
+    assert judged(found).trouble == trouble
+    card = scorecard(found, bundle.plan.training, ["north"])
     assert [each.name for each in card.made] == ["2"] and bool(setbacks(card)) == bool(trouble)
-    assert not setbacks(scorecard(end.value.value.without_candidate(), bundle.plan.training, ["north"]))
+    assert not setbacks(scorecard(found.without_candidate(), bundle.plan.training, ["north"]))
 
 
 CODED = """
@@ -123,16 +119,12 @@ def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
     parent.weight.data[:] = torch.block_diag(torch.ones(4), torch.ones(4), torch.tensor([0, 0, 0, 0, 99.0]))
     parent.bias.data[2] = -60
 
-    def judging():
-        yield
-        return recalls([500, 500, 0], 0.8, 0.86, 4)
+    sums = recalls([500, 500, 0], 0.8, 0.86, 4)
 
     gradients = SimpleNamespace(judging=[(features, torch.zeros(64, dtype=codes), labels)])
     states = {"parent": state_of(parent), "average": state_of(parent)}
     if trouble:
         parent.weight.data[2] = 0
     states |= {"final": state_of(parent)}
-    next(steps := with_made_rows(judging(), maker_of(bundle, parent), parent, gradients, states))
-    with pytest.raises(StopIteration) as end:
-        next(steps)
-    return end.value.value
+    found = add_made_rows(sums, maker_of(bundle, parent), parent, gradients, states)
+    return found

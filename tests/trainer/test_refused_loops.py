@@ -14,7 +14,7 @@ from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from skerry.trainer.overwriting import overwrites
 from tests.trainer.lone_site import LoneSite
-from tests.trainer.loops import Lookahead, Wrapper
+from tests.trainer.loops import Lookahead, Wrapper, loader_of
 from tests.trainer.test_loop_habits import Averaging, Projected
 
 TASK = """
@@ -35,7 +35,7 @@ def train(folder, monkeypatch, *, kind=torch.optim.Adam, after=lambda _: None, s
     site.statuses = [] if statuses is None else statuses
     task, site.stop_at = site_task(site.bundle), 40
     model, rows = task.build_model(), task._module.site_data(None)
-    optimizer, batches = kind(model.parameters()), list(zip(*(part.split(16) for part in rows), strict=True))
+    optimizer, batches = kind(model.parameters()), loader_of(*rows, size=16)
     with skerry.join(site.bundle, model, optimizer, rows=640, project=project) as run:
         for features, targets in run.batches(batches):
             optimizer.zero_grad()
@@ -141,12 +141,12 @@ def test_a_run_that_began_while_constraints_were_inferred_goes_on_but_does_not_a
     optimizer = torch.optim.Adam(model.parameters())
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=640) as run:
         run._source.load_state_dict({"found": [False, False], "has_matched": False, "sampled": None})  # as 0.7.0 wrote
-        for features, targets in run.batches([rows]):
+        for features, targets in run.batches(loader_of(*rows)):
             nn.functional.mse_loss(model(features), targets).backward()
             optimizer.step()
             HABITS["a clamp"](model.weight.data)
     assert site.last().label.steps == 40 and run._source.state_dict()["is_lenient"]
-    assert run._source.gradients(loop_is_running=True) is None
+    assert run._source.gradients() is None
 
 
 @pytest.mark.parametrize("habit", ["decay", "noise"])

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, TensorDataset
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
@@ -20,7 +19,7 @@ from skerry.tasks.contract import Contract, Quantities
 from skerry.tasks.counting import hiding_rows
 from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
-from skerry.trainer.loop_size import LoopSize
+from skerry.trainer.trainee import FEW_ROWS
 from skerry.validation.sums import Trial
 from tests.contracts import stating
 from tests.tasks.test_valid_pytorch import SITE, task_with
@@ -88,19 +87,6 @@ def test_each_quantity_needs_rows_of_its_own(tmp_path, known, rows, counts):
     assert (scores["rows"], scores["tally"][1][0]) == (rows, counts)
 
 
-@pytest.mark.parametrize("gap", [-100, float("nan")])
-@pytest.mark.parametrize("known", [3, 47, 48])
-def test_a_loop_must_show_enough_rows_with_a_label(gap, known):
-    labels = torch.where(torch.arange(200) < known, 1, gap)
-    loader, size = DataLoader(TensorDataset(torch.randn(200, 4), labels), 64, shuffle=True), LoopSize(48)
-    size.take_loader(loader)
-    for _ in range(30):
-        for number, batch in enumerate(loader):
-            size.offer(batch, begins_epoch=not number)
-            size.count()
-    assert (size.rows is None) == (known >= 48)
-
-
 TWO_HEADS = """
 class Net(nn.Linear):
     def forward(self, x): return super().forward(x).chunk(2, 1)
@@ -116,24 +102,6 @@ def loss(model, batch): return sum(F.cross_entropy(*x, reduction="sum") for x in
 def test_a_row_counts_if_it_has_a_target_for_any_head(tmp_path, known):
     task = task_with(tmp_path, f"KNOWN = {known}" + TWO_HEADS)
     assert hiding_rows(400, task.site_data(SITE), task.meaning, 48) == known
-
-
-@pytest.mark.parametrize("form", [dict, lambda batch: tuple(batch.values())])
-def test_a_loop_that_lacks_one_of_two_labels_is_not_refused(form):
-    size, batch = LoopSize(48), {"x": torch.randn(64, 4), "fault": torch.ones(64), "labels": torch.full((64,), -100)}
-    size.offer(form(batch), begins_epoch=True)
-    size.count()
-    assert size.rows is None
-
-
-@pytest.mark.xfail(strict=True, reason="a loop's loss is not tried on its rows")
-@pytest.mark.parametrize(("gap", "is_used"), [(-9999.0, False), (-100, True)])
-def test_a_loops_rows_count_if_its_loss_uses_them(gap, is_used):
-    """One loop masks a code of its own, and the other also learns from rows without a label."""
-    size = LoopSize(48)
-    size.offer((torch.randn(64, 4), torch.where(torch.arange(64) < 3, 1, gap)), begins_epoch=True)
-    size.count()
-    assert (size.rows is None) == is_used
 
 
 @dataclass(frozen=True)
@@ -203,6 +171,6 @@ def test_a_refused_site_sends_no_snapshot(tmp_path):
     label = {"steps": 9, "weight": 1600, "typical_weight": 1600, "behind": False}
     Checkpoints.of(bundle).write(Checkpoint(Label(**label), weights, {}))
     assert round_checkpoint(bundle, 8)
-    Checkpoints.of(bundle).write(Checkpoint(Label(**label, refused=LoopSize(48).problem), weights, {}))
+    Checkpoints.of(bundle).write(Checkpoint(Label(**label, refused=FEW_ROWS.format(48)), weights, {}))
     with pytest.raises(Refusal, match="least_rows"):
         round_checkpoint(bundle, 8)

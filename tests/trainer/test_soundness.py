@@ -9,6 +9,7 @@ from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.soundness import Soundness
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 
 @pytest.fixture
@@ -127,9 +128,10 @@ def test_no_explosion_creeps_into_the_checkpoints_by_way_of_its_rollbacks(tmp_pa
 
     site.emit = lambda event, **_: event == "rolled_back" and restored.append(norm())
     with skerry.join(site.bundle, model, optimizer, rows=1600) as run:
+        run._source.loop.take(loader := loader_of(*rows, size=16))
         run.take_task(None)
         monkeypatch.setattr(Checkpointer, "is_due", is_due)
-        for drawn, batch in enumerate(run.batches(list(zip(*(part.split(16) for part in rows), strict=True)))):
+        for drawn, batch in enumerate(run.batches(loader)):
             optimizer.zero_grad()
             nn.functional.cross_entropy(model(batch[0]), batch[1]).backward()
             optimizer.step()

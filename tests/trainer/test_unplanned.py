@@ -14,6 +14,7 @@ from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import check_buffers
 from tests.tasks.test_valid_pytorch import task_with
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 PLAIN = {"align": False, "gossip_bytes": 10**5}  # by default, gossip and aligning take all that is left
 
@@ -62,7 +63,7 @@ def train_in_stages(folder, monkeypatch, *, is_planned, wrap=lambda model: model
     model[0].requires_grad_(False)
     with skerry.join(site.bundle, wrap(model), optimizer, rows=400) as run:
         assert not model[0].weight.requires_grad
-        for features, labels in run.batches([rows]):
+        for features, labels in run.batches(loader_of(*rows)):
             model[0].requires_grad_(run.steps >= 10)
             optimizer.zero_grad()
             nn.functional.cross_entropy(model(features), labels).backward()

@@ -15,6 +15,7 @@ from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from skerry.trainer.optimizers import OptimizerWatch
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import loader_of
 
 BOUND = 0.05
 TASK = f"""
@@ -43,7 +44,7 @@ def by_the_task(bundle):
 def by_a_loop_that_reaches_it_after_fifty_batches(bundle, is_due=lambda _: True, project=None):
     task = site_task(bundle)
     model, rows = task.build_model(), task._module.site_data(None)
-    optimizer, batches = torch.optim.Adam(model.parameters()), list(zip(*(p.split(16) for p in rows), strict=True))
+    optimizer, batches = torch.optim.Adam(model.parameters()), loader_of(*rows, size=16)
     with skerry.join(bundle, model, optimizer, rows=640, project=project) as run:
         for features, targets in run.batches(batches):
             optimizer.zero_grad()

@@ -1,10 +1,9 @@
 import itertools
 
-import pytest
 import torch
 
 from skerry.learning.align.judge import Judge, Losses
-from skerry.validation.sample import MOST_BATCHES, BatchSample, fewest_rows
+from skerry.validation.sample import MOST_BATCHES, BatchSample
 
 
 def sample_of(batches, epochs):
@@ -39,19 +38,3 @@ def test_a_sample_can_reject_passes_but_does_not_lift_their_limits():
     assert judge.is_blind
     judge.measure(Losses(has_withheld=1, withheld=0.4, best=0.1, has_training=1, training=0.3))
     assert not judge.is_blind
-
-
-@pytest.mark.parametrize(
-    ("shapes", "batch_size"),
-    [
-        ([(96, 16, 3), (16,)], None),
-        ([(96, 16, 3), (96, 16)], 16),
-        ([(700, 3), (2, 900), (16,)], 16),
-        ([(16, 8, 3), (16,)], None),
-        ([(16, 3), (16,), (2,)], 16),
-        ([(16, 96), (16, 96)], 1),
-        pytest.param([(96, 16, 3), (96, 16)], None, marks=pytest.mark.xfail(strict=True, reason="as 96 rows would be")),
-    ],
-)
-def test_a_batch_counts_its_rows_and_not_its_readings_or_nodes(shapes, batch_size):
-    assert fewest_rows([torch.zeros(shape) for shape in shapes], batch_size) == 16

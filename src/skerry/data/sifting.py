@@ -1,6 +1,6 @@
 """Finds the rows that break a batch, for training, the passes and judging alike, so that the others can be used."""
 
-from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -32,11 +32,8 @@ class Drawn:
         return cls(indexes, partial(take, data))
 
     @classmethod
-    def of_batch(cls, batch: Any, first: int = 0, *, keeps_size: bool = False) -> "Drawn":
-        """For rows without indexes. Unless all of its tensors have one line for each, they stand or fall together.
-
-        With `keeps_size`, rows are repeated to fill it, since a user's loop may count on its size.
-        """
+    def of_batch(cls, batch: Any, first: int = 0) -> "Drawn":
+        """For rows without indexes. Unless all of its tensors have one line for each, they stand or fall together."""
         count = rows_in(batch)
         is_stacked = all(_is_stacked(leaf, count) for leaf in leaves(batch))
 
@@ -45,8 +42,7 @@ class Drawn:
                 return with_leaves(
                     batch, (each.clone() if isinstance(each, Tensor) else each for each in leaves(batch))
                 )
-            places = (numbers.repeat(count)[:count] if keeps_size else numbers) - first
-            return _some(batch, places, count) if is_stacked else None
+            return _some(batch, numbers - first, count) if is_stacked else None
 
         return cls(first + torch.arange(count), pick)
 
@@ -62,41 +58,32 @@ class Drawn:
     def faults(self, attempt: Callable[[Any], Cause | None]) -> Faults:
         """Of a batch that has failed. `attempt` raises or returns why one does. Empty if all rows fail, or none."""
 
-        def at_once(batch: Any) -> Generator[Any, None, Cause | None]:
-            yield from ()
-            return cause_of(attempt, batch)
-
         found: Faults = {}
-        next(self.search(at_once, found), None)
-        return found
 
-    def search(self, attempt: Callable[[Any], Generator[Any, None, Cause | None]], found: Faults) -> Iterator[Any]:
-        """Adds `faults` to those `found`, where each attempt yields the batches that a user's loop must be handed."""
-
-        def halve(numbers: Tensor) -> Iterator[Any]:
+        def halve(numbers: Tensor) -> None:
             for half in numbers.chunk(2):
-                if (batch := self._only(half).batch) is None or (cause := (yield from attempt(batch))) is None:
+                if (batch := self._only(half).batch) is None or (cause := cause_of(attempt, batch)) is None:
                     continue
                 if len(half) == 1:
                     found[int(half)] = cause
                 else:
-                    yield from halve(half)
+                    halve(half)
 
         numbers = torch.tensor([*dict.fromkeys(self.numbers.tolist())])
-        for some in numbers.chunk(PROBES):
-            if (batch := self._only(some[:1]).batch) is not None and (yield from attempt(batch)) is None:
-                yield from halve(numbers)
-                return
+        probes = (self._only(some[:1]).batch for some in numbers.chunk(PROBES))
+        if any(batch is not None and cause_of(attempt, batch) is None for batch in probes):
+            halve(numbers)
+        return found
 
     def _only(self, numbers: Tensor) -> "Drawn":
         return replace(self, numbers=numbers.repeat(2) if len(numbers) == 1 else numbers)  # BatchNorm refuses one row
 
 
-def numbered(batches: Iterable[Any], *, keeps_size: bool = False) -> Iterator[Drawn]:
+def numbered(batches: Iterable[Any]) -> Iterator[Drawn]:
     """Their rows are numbered in turn."""
     first = 0
     for batch in batches:
-        yield (drawn := Drawn.of_batch(batch, first, keeps_size=keeps_size))
+        yield (drawn := Drawn.of_batch(batch, first))
         first += len(drawn.numbers)
 
 

@@ -5,35 +5,24 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
-import numpy as np
-from torch import Tensor
-from torch.utils.data import DataLoader, IterableDataset, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader
 
+from skerry.data.batches import row_count
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.planning.compute import FEWEST_UPDATES, rows_an_update, site_updates
+from skerry.trainer.own_loop import checked_loader, dataset_of
 from skerry.trainer.run import Run
 
 ENDLESS = 2**31 - 1  # steps or epochs
 SHOWN = {"dataset", "sampler", "batch_sampler", "batch_size", "collate_fn", "drop_last"}  # as the loader's own
 
 
-def rows_of(loader: Any) -> int:
-    if not isinstance(loader, DataLoader) or isinstance(loader.dataset, IterableDataset) or not len(loader):
-        raise BadInput("The trainer needs one DataLoader with a batch or more, of a dataset that is no stream.")
-    match getattr(loader.batch_sampler, "sampler", None):  # which may draw only some
-        case SubsetRandomSampler(indices=indexes) | ((list() | range() | Tensor() | np.ndarray()) as indexes):
-            return len(set(indexes.tolist() if isinstance(indexes, Tensor) else indexes))
-        case WeightedRandomSampler(weights=weights):
-            return int(weights.count_nonzero())
-    return len(loader.dataset)  # type: ignore[arg-type]
-
-
-def run_length(plan: Plan, loader: DataLoader[Any], rows: int) -> tuple[int, float]:
+def run_length(plan: Plan, loader: DataLoader[Any]) -> tuple[int, float]:
     """The updates that the plan gives the site, and the passes over its loader in which it wants to make them."""
-    updates = site_updates(plan, rows) or FEWEST_UPDATES
-    return updates, max(updates / len(loader), updates * rows_an_update(plan, rows) / rows)
+    updates = site_updates(plan, rows := row_count(dataset_of(loader))) or FEWEST_UPDATES
+    return updates, max(updates / max(1, len(loader)), updates * rows_an_update(plan, rows) / rows)
 
 
 class Epochs(ExitStack):
@@ -51,28 +40,18 @@ class Epochs(ExitStack):
         stop: Callable[[], None],
     ) -> None:
         super().__init__()
-        self._loader, self._join, self._go_on, self._stop = loader, join, go_on, stop
+        self._loader, self._join, self._go_on, self._stop = checked_loader(loader), join, go_on, stop
         self._run: Run | None = None
-        self._epoch: int | None = None
         self._batches: Iterator[Any] = iter(())
 
     def __len__(self) -> int:
-        return len(self._loader)
+        return max(1, len(self._loader))
 
     def __getattr__(self, name: str) -> Any:
         """For a module or a callback that looks at the trainer's loader."""
         return getattr(self._loader, name) if name in SHOWN else object.__getattribute__(self, name)
 
-    def tell_samplers(self, epoch: int) -> None:
-        """Lightning tells them too, but its epochs are not those of the loader."""
-        self._epoch = epoch
-        for sampler in self._loader.sampler, getattr(self._loader.batch_sampler, "sampler", None):
-            if callable(set_epoch := getattr(sampler, "set_epoch", None)):
-                set_epoch(epoch)
-
     def __iter__(self) -> Iterator[Any]:
-        if self._epoch is not None:
-            self.tell_samplers(self._epoch)
         if self._run is None:
             self._run = self.enter_context(self._join())
             self._batches = self._run.batches(self._loader)

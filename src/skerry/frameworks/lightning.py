@@ -1,20 +1,23 @@
 """Lightning's `Trainer.fit`, as one site of a fleet."""
 
+import inspect
 import math
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from unittest.mock import patch
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
+from skerry.data.devices import device_of
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of, run_length
+from skerry.frameworks.epochs import ENDLESS, Epochs, run_length
 from skerry.trainer.joining import join, opened
 from skerry.trainer.run import Run
 from skerry.trainer.schedules import follows_a_metric, is_torchs_formula, length_of, with_parts
@@ -47,7 +50,7 @@ def fit(
     The fleet says how long to train, so `max_epochs` and `max_steps` only give schedules their length.
     `schedule_length` is that length where they do not: how often a scheduler is to be stepped in the whole run.
     """
-    options, limits = {"rows": rows_of(loader)} | options, _Limits(trainer)
+    limits, model = _Limits(trainer), module if model is None else model
     _check_callbacks(trainer)
 
     @contextmanager
@@ -55,19 +58,41 @@ def fit(
         _check_callbacks(trainer)  # the module has added its own by now
         if not trainer.optimizers:
             raise BadInput("configure_optimizers() returned no optimizer, so this site has nothing to train with.")
-        schedule = limits.fix_schedules(opened(bundle).plan, loader, options["rows"], schedule_length)
+        schedule = limits.fix_schedules(opened(bundle).plan, loader, schedule_length)
         drop_programs_handler()
         first, *others = trainer.optimizers
         extra = {f"optimizer {number}": each for number, each in enumerate(others, 2)}
         extra |= {"scaler": scaler} if (scaler := getattr(trainer.precision_plugin, "scaler", None)) else {}
         extra |= options.pop("extra", None) or {}
-        with join(bundle, module if model is None else model, first, schedule=schedule, extra=extra, **options) as run:
-            run.on_epoch = epochs.tell_samplers
+        if trainer.lightning_module.automatic_optimization:
+            options.setdefault("loss", partial(_training_loss, trainer, model))
+        with join(bundle, model, first, schedule=schedule, extra=extra, **options) as run:
             yield run
 
     with on_sigterm(), closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
         trainer.fit(module, epochs, validation)
         return epochs.finish()
+
+
+def _training_loss(trainer: Any, live: nn.Module, model: nn.Module, batch: Any) -> Tensor:
+    """The module's `training_step`, with `model` in the place of its `live` one. What it logs meanwhile is dropped."""
+    module = trainer.lightning_module
+    owner: Any = model if live is module else module
+    with ExitStack() as undo:
+        for holder in module.modules() if model is not live else ():
+            for name in (name for name, child in holder._modules.items() if child is live):
+                undo.enter_context(patch.dict(holder._modules, {name: model}))
+        undo.enter_context(patch.dict(vars(owner), log=_drop, log_dict=_drop))
+        undo.enter_context(trainer.precision_plugin.train_step_context())
+        batch = module.on_before_batch_transfer(trainer.precision_plugin.convert_input(batch), 0)
+        batch = module.on_after_batch_transfer(module.transfer_batch_to_device(batch, device_of(model), 0), 0)
+        takes_number = inspect.unwrap(type(owner).training_step).__code__.co_argcount != 2  # self and the batch
+        result = owner.training_step(batch, 0) if takes_number else owner.training_step(batch)
+    return cast(Tensor, result["loss"] if isinstance(result, Mapping) else result)
+
+
+def _drop(*_: object, **__: object) -> None:
+    pass
 
 
 class _Limits:
@@ -80,16 +105,14 @@ class _Limits:
         self._least = trainer.min_epochs, trainer.min_steps
         self._accumulated = trainer.accumulate_grad_batches
 
-    def fix_schedules(
-        self, plan: Plan, loader: DataLoader[Any], rows: int, stated: int | None
-    ) -> list[tuple[LRScheduler, int]]:
+    def fix_schedules(self, plan: Plan, loader: DataLoader[Any], stated: int | None) -> list[tuple[LRScheduler, int]]:
         """Binds the schedulers to the limits that they were built for, and returns each with its length."""
         trainer, schedule = self._trainer, []
         self._most = trainer.max_epochs, trainer.max_steps  # `fit` has filled in its default
         for config in trainer.lr_scheduler_configs:
             if not isinstance(scheduler := config.scheduler, LRScheduler) or follows_a_metric(scheduler):
                 continue
-            updates, epochs = run_length(plan, loader, rows)
+            updates, epochs = run_length(plan, loader)
             if length := stated or length_of(scheduler) or self._length(config, updates // self._accumulated, epochs):
                 schedule.append((scheduler, length))
                 for functions in (getattr(each, "lr_lambdas", []) for each in with_parts([scheduler])):

@@ -12,8 +12,9 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.errors import BadInput
 from skerry.formats.manifest import Manifest
-from skerry.frameworks.epochs import ENDLESS, Epochs, rows_of, run_length
+from skerry.frameworks.epochs import ENDLESS, Epochs, run_length
 from skerry.trainer.joining import join, opened
+from skerry.trainer.own_loop import checked_loader
 from skerry.trainer.run import Run
 from skerry.trainer.schedules import follows_a_metric, is_torchs_formula, length_of
 from skerry.trainer.signals import on_sigterm
@@ -34,7 +35,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
     for name, (value, why) in _NEEDED.items():
         if getattr(arguments, name) != value:
             raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
-    loader, initial_values = trainer.get_train_dataloader(), trainer.set_initial_training_values
+    loader, initial_values = checked_loader(trainer.get_train_dataloader()), trainer.set_initial_training_values
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
     plan, limit = opened(bundle).plan, own_steps
     own_steps, planned_steps = _lengths(arguments, own_steps, plan.training.steps)
@@ -52,7 +53,9 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
         if not isinstance(scheduler := trainer.lr_scheduler, LRScheduler) or follows_a_metric(scheduler):
             return []
         is_endless = is_torchs_formula(scheduler) or (ignores_length and is_trainers and not is_given)
-        length = run_length(plan, loader, options["rows"])[0] if is_endless else limit if is_given else steps
+        if planned_steps and is_trainers and not is_given:  # it was built for the run's steps
+            return []
+        length = run_length(plan, loader)[0] if is_endless else limit if is_given else steps
         return [(scheduler, length_of(scheduler) or length)]
 
     @contextmanager
@@ -67,7 +70,7 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
     def with_endless_epochs(*given: Any, **named: Any) -> tuple[Any, ...]:
         return ENDLESS, *initial_values(*given, **named)[1:]
 
-    options = {"rows": rows_of(loader), "loss": loss} | options
+    options = {"loss": loss} | options
     steps, course = planned_steps or own_steps, _Course(trainer)
     with (
         on_sigterm(),

@@ -5,8 +5,7 @@ as it has its initial values to the last bit, unless a contributor has recorded 
 See journal/resting-weights.md.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import reduce
 from operator import or_
@@ -18,7 +17,6 @@ from blake3 import blake3
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from skerry.formats.manifest import Contributor
 from skerry.tasks.model import layout_of, to_numpy, to_torch
 from skerry.tensors.state import State
 
@@ -74,7 +72,6 @@ class Unmoved:
 
     def __init__(self, model: nn.Module) -> None:
         places = ((number, at) for number, at in enumerate(_places(model)) if at.row is ...)
-        self._count = len(_places(model))
         self._places = {at.weight: (number, digest(at.values)) for number, at in places}
         self._zeros = [weight for weight in self._places if not weight.detach().any()]
         self._stepped, self._pushed, self._blocked, self._moved = (set[Tensor]() for _ in range(4))
@@ -93,12 +90,11 @@ class Unmoved:
             self._blocked = self._blocked | self._stepped if has_opened else self._blocked - self._stepped
             self._zeros, self._stepped = zeros if has_opened else [], set()
 
-    def encode(self, refrozen: Iterable[Tensor] = ()) -> str:
-        """In hexadecimal, a bit for each place, and then one for each that is `refrozen`. Empty if none is set."""
+    def encode(self) -> str:
+        """In hexadecimal, a bit for each place. Empty if none is set."""
         trained = (self._pushed | self._blocked) - self._moved
         self._moved.update(weight for weight in trained if digest(weight.data) != self._places[weight][1])
         bits = sum(1 << self._places[weight][0] for weight in trained - self._moved)
-        bits += sum(1 << self._count + self._places[weight][0] for weight in refrozen if weight in self._places)
         return f"{bits:x}" if bits else ""
 
     def resume(self, encoded: str) -> None:
@@ -134,18 +130,6 @@ class RestingInPasses:
     def restore(self) -> None:
         for place, values in self._held:
             place.values.copy_(to_torch(values))
-
-
-def refrozen_by_few(model: nn.Module, contributors: Sequence[Contributor]) -> set[Tensor]:
-    """The weights that some loops had frozen by the cutoff, while those with most of the rows still trained them."""
-    places, rows = _places(model), Counter[str]()
-    for each in contributors:
-        rows[each.unmoved] += each.weight
-
-    def is_by_few(bit: int) -> bool:
-        return 0 < 2 * sum(count for each, count in rows.items() if _bits([each]) >> bit & 1) < rows.total()
-
-    return {at.weight for number, at in enumerate(places) if is_by_few(len(places) + number)}
 
 
 def _bits(encoded: Iterable[str]) -> int:

@@ -24,7 +24,7 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
     with tolerated(), evaluating(model):
         if (rows := min(MOST_ROWS, row_count(data))) < least_rows:
             return found
-        objective, shift = task.objective(model, data), ClassShift(lambda: task, model, site, data)
+        objective, shift = task.objective(model, data), ClassShift(task, model, data)
         shift.adjust(adjusts)
         count = -(-rows // BATCH_ROWS)
         drawn = islice(shuffled(data, rows // count, [site.seed]), row_count(data) // (rows // count))

@@ -216,7 +216,7 @@ class Task:
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing), names_into(self.names):
-            data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
+            data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self.takes_gaps)
         plain = unguarded(data)
         if not (isinstance(plain, Rows) or type(plain) is TensorDataset):
             return data
@@ -229,7 +229,7 @@ class Task:
         if are_classes and labels.is_floating_point() and labels.equal(labels.round()):
             arrays[1] = labels.long()
         is_same = all(map(is_, arrays, given))
-        return data if is_same else as_data(tuple(arrays), doing, self._hook("collate"), self._takes_gaps)
+        return data if is_same else as_data(tuple(arrays), doing, self._hook("collate"), self.takes_gaps)
 
     def _narrowed(self, arrays: Sequence[Tensor], data: Data) -> list[Tensor]:
         """NumPy's float64 becomes float32, for `metrics` too, unless the model takes its features as they are."""
@@ -238,7 +238,7 @@ class Task:
         is_needed = torch.float64 in (types[:-1] if len(arrays) > 1 and arrays[-1].is_floating_point() else types)
         return [each.float() if each.dtype == torch.float64 and not is_needed else each for each in arrays]
 
-    def _takes_gaps(self, batch: Any) -> bool:
+    def takes_gaps(self, batch: Any) -> bool:
         """Whether a batch with NaN or infinity in it gives a finite gradient."""
         return self._trial(finite=True)(batch)
 

@@ -22,8 +22,8 @@ MOST_CHANGES = 256  # that are looked at; so many are a habit, which the site's 
 class Rivalry:
     """Whether optimizers follow different losses, as a GAN's do: each has been the first to step after a backward pass.
 
-    Such a loop descends no one loss, so nothing could steer or judge the passes. And its weights circle, so gossip's
-    momentum would drive them outwards. An optimizer that takes over another's weights is no rival of it.
+    Such a loop's weights circle, so gossip's momentum would drive them outwards. An optimizer that takes over
+    another's weights is no rival of it.
     """
 
     def __init__(self) -> None:

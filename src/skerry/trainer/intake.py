@@ -1,8 +1,7 @@
 """What each batch passes on its way to the loop, and the site's vote on the fleet's scales."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator
-from dataclasses import replace
+from collections.abc import Iterator
 from functools import cached_property
 from itertools import islice
 from typing import Any
@@ -15,14 +14,14 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.statistics.latecomers import layers_readings, suit
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
-from skerry.tasks.loading import Task
-from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.scaler import OutputScaler
-from skerry.tasks.targets import FarTargets, Targets
+from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales
-from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.initial import build_model
+from skerry.trainer.own_loop import OwnLoop
 from skerry.trainer.private_model import private_model
 from skerry.trainer.proof import is_better_unscaled, most_batches, trial_s
 from skerry.trainer.trainee import Trainee
@@ -33,8 +32,8 @@ UNJUDGED_BATCHES = 4
 class Intake:
     """A task's rows are checked before the run. Those of a loop show only as it takes them."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None) -> None:
-        self._bundle, self._trainee, self._loss = bundle, trainee, loss
+    def __init__(self, bundle: Bundle, trainee: Trainee, loop: OwnLoop) -> None:
+        self._bundle, self._trainee, self._loop = bundle, trainee, loop
         self._objective: Objective | None = None
         self._sample: list[Any] | None = []
         self._is_loop = True
@@ -42,22 +41,15 @@ class Intake:
         trainee.shocks.has_met_far = lambda: self._is_loop and readings_of(trainee.model).is_far
 
     @cached_property
-    def _task(self) -> Task:
-        with random_state_kept():
-            return site_task(self._bundle)
-
-    @cached_property
     def _far(self) -> FarTargets:
         """A loop's."""
-        task = self._task
-        return FarTargets(Targets(task.build_model, lambda: self._with_loops_loss(task.meaning), task.targets.real))
+        return FarTargets(self._loop.task.targets)
 
     def take_task(self, objective: Objective, far: FarTargets, *, unscaled: bool) -> None:
         """`far` has seen a sample of its rows."""
         self._far = far
         self._check_targets()
         self._objective, self._sample = objective, None
-        self._trainee.size.rows = None  # a task's rows have been counted
         self._is_loop = False
         self._trainee.vote(unscaled=unscaled)
 
@@ -80,13 +72,7 @@ class Intake:
             if rows is not None and not isinstance(rows, Exception):
                 self._trainee.classes.see(rows, objective := self._objective_for(rows))
                 self._trainee.class_means.see(rows, objective)
-            self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield batch
-
-    def in_range(self, batches: Iterable[Any]) -> Iterator[Any]:
-        """A loop's batches that do not train, without the rows outside `target_range`."""
-        found = (each if isinstance(each, Exception) else self._far.targets.within(each)[0] for each in batches)
-        return (batch for batch in found if batch is not None)
 
     def measure(self, batches: Iterator[Any]) -> None:
         """For a site that has never trained, and so knows nothing of its own readings."""
@@ -109,7 +95,7 @@ class Intake:
         batch = given if self._is_loop else given[1]
         if self._is_loop:
             batch, count = self._far.targets.within(batch)
-            self._trainee.left_out.count(count, rows_in(given), self._trainee.rows)
+            self._trainee.left_out.count(count, rows_in(given), self._loop.all_rows)
             if batch is None:
                 return BadInput("all of its targets are outside training.target_range")
         self._far.see(batch)
@@ -129,15 +115,12 @@ class Intake:
             raise self._far.refusal(self._bundle.name)
 
     def _objective_for(self, batch: Any) -> Objective:
-        self._objective = self._objective or self._with_loops_loss(self._task.objective_for(batch))
+        self._objective = self._objective or self._loop.task.objective_for(batch)
         return self._objective
-
-    def _with_loops_loss(self, objective: Objective) -> Objective:
-        return replace(objective, own_loss=self._loss or objective.own_loss)
 
     def _check_loop(self, sample: list[Any]) -> None:
         """A loop may standardise its batches itself, and then its model meets no raw readings."""
-        plan, task = self._bundle.plan, self._task
+        plan, task = self._bundle.plan, self._loop.task
         if not (plan.training.standardize and is_scaled(self._trainee.model)):
             return
         with random_state_kept():

@@ -26,13 +26,13 @@ from skerry.formats.layout import Layout
 from skerry.tasks.conversion import converted_for
 from skerry.tasks.failures import UnfitTraining, describe_error
 from skerry.tasks.model import restore
-from skerry.tasks.objective import Loss
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights, site_task
 from skerry.trainer.keeping import classes_kept
 from skerry.trainer.optimizers import parameters_of
 from skerry.trainer.outsiders import Outsiders
+from skerry.trainer.own_loop import OwnLoop, StatedLoss
 from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
 from skerry.trainer.schedules import Schedule, stated_lengths
@@ -55,20 +55,22 @@ def join(
     model: nn.Module,
     optimizer: Optimizer,
     *,
-    rows: int,
+    rows: int | None = None,
     schedule: Schedule | None = None,
     extra: Mapping[str, Stateful] | None = None,
-    loss: Loss | None = None,
+    loss: StatedLoss = None,
     project: Callable[[nn.Module], object] | None = None,
 ) -> Iterator[Run]:
     """Take part in the bundle's run with this model, from the run's initial weights or from the last checkpoint.
 
-    `rows` is the site's weight in the final average. Checkpoints hold the model, the optimizer and its rate schedulers,
-    and whatever else with a `state_dict` is named in `extra`. The site's daemon is started if need be, and outlives
-    this program. SIGTERM writes a checkpoint and exits with status 0, or raises `RunFailed` if it cannot.
+    Checkpoints hold the model, the optimizer and its rate schedulers, and whatever else with a `state_dict` is named in
+    `extra`. The site's daemon is started if need be, and outlives this program. SIGTERM writes a checkpoint and exits
+    with status 0, or raises `RunFailed` if it cannot.
 
+    The site weighs as many rows as its loader's dataset has. `rows` is not needed, and must be that number if given.
     `schedule=(scheduler, length)` spreads that many steps of a scheduler over the run. skerry then steps it itself.
-    With `loss(model, batch)`, the run aligns the model by itself. Without it, the loop gets more batches for that.
+    The passes use the task's loss, or `loss(model, batch)`. A loop that gives none is checked to descend the task's,
+    and `loss="task"` says that it need not.
     `project(model)` puts the weights, in raw units, back within their constraints. The default is the task's, if any.
     """
     is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
@@ -93,11 +95,12 @@ def join(
             link = held.enter_context(closing(DaemonLink(bundle, starts=not is_supervised)))
             held.enter_context(link.attached())
             held.enter_context(on_sigterm(link.interrupt))
+            first_rows = int(rows or max(1, bundle.plan.training.least_rows))  # until the loop has named its loader
             initial = partial(initial_weights, bundle)
-            kept = held.enter_context(classes_kept(bundle, model, int(rows), lambda text: run.record_problem(text)))
+            kept = held.enter_context(classes_kept(bundle, model, first_rows, lambda text: run.record_problem(text)))
             outsiders = Outsiders(model, [optimizer, *(extra := {**(extra or {})}).values()])
             extra = {**extra, **kept, "skerry/outsiders": outsiders}
-            trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra, initial, bundle.index)
+            trainee = Trainee(bundle.plan, model, optimizer, first_rows, extra, initial, bundle.index)
             if stuck := bundle.salvaged_state_dir:
                 checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
                 if last := checkpoints.last_patiently(weights_only=True):
@@ -106,7 +109,7 @@ def join(
                     trainee.recall_readings(rest := unflatten(whole.rest))
                     for name in kept.keys() & rest["loop"]["extra"].keys():
                         kept[name].load_state_dict(rest["loop"]["extra"][name])
-            run = Run(bundle, trainee, link, loss, lengths)
+            run = Run(bundle, trainee, link, OwnLoop(bundle, model, loss, rows), lengths)
             StateFolder(bundle.state_dir).joined.touch()
         try:
             with run.watching(), outsiders.watching(trainee, run.record_problem):
@@ -179,9 +182,9 @@ def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
 
 
 def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object, loss: object) -> None:
-    if loss is not None and (not callable(loss) or isinstance(loss, nn.Module)):
-        raise BadInput("skerry.join's loss must be a function of the model and a batch, such as a task's loss.")
-    if not isinstance(rows, Integral) or int(rows) < 1:
-        raise BadInput(f"skerry.join got rows={rows!r}. Give the site's number of training rows, such as len(dataset).")
+    if loss not in (None, "task") and (not callable(loss) or isinstance(loss, nn.Module)):
+        raise BadInput('skerry.join\'s loss must be a function of the model and a batch, or "task".')
+    if rows is not None and not (isinstance(rows, Integral) and int(rows) > 0):
+        raise BadInput(f"skerry.join got rows={rows!r}. Delete it: a site weighs as many rows as its dataset has.")
     if set(model.parameters()).isdisjoint(parameters_of(optimizer)):
         raise BadInput("The optimizer given to skerry.join holds none of the model's parameters. Build it from them.")

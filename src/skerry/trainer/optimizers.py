@@ -1,7 +1,7 @@
 """Follows every optimizer that steps the model in a user's own loop, whether or not `join` was told of it.
 
-An optimizer skips a parameter that has no gradient, so hiding the gradients makes a step do nothing. That serves twice:
-where one update has several batches, `step()` only adds to a mean until the last, and in the passes it always does.
+An optimizer skips a parameter that has no gradient, so hiding the gradients makes a step do nothing. So where one
+update has several batches, `step()` only adds to a mean until the last.
 
 An optimizer that wraps another is left alone. It may well need the gradients, and the inner one does the stepping.
 """
@@ -46,7 +46,7 @@ class OptimizerWatch:
         self._scalers = scalers_of(model)
         self._watched: dict[Optimizer, _Watched] = {}
         self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
-        self._updates_before: int | None = None  # None in the passes
+        self._updates_before = 0
         self._in_batch = self._ends_update = self._has_moved = False
 
     @property
@@ -64,13 +64,12 @@ class OptimizerWatch:
             return bool(self.constraints) or not self._watched
         return self._has_moved if self._watched else bool(self.constraints)
 
-    def begin_batch(self, updates_before: int | None = None, ends_update: bool = False) -> None:
-        """By default it is a batch of the passes, whose gradients are left for `release_gradients`."""
+    def begin_batch(self, updates_before: int, ends_update: bool) -> None:
         self._updates_before, self._ends_update, self._in_batch = updates_before, ends_update, True
         self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
         self._has_moved = False
         self.constraints.measure()
-        for scaler in self._scalers if updates_before is not None else ():
+        for scaler in self._scalers:
             scaler.begin_batch()
 
     def end_batch(self) -> None:
@@ -79,10 +78,6 @@ class OptimizerWatch:
             scaler.end_batch()
         self.constraints.bounds.end_batch()
         self.constraints.compare()
-
-    def release_gradients(self) -> None:
-        for watched in self._watched.values():
-            watched.mean.release()
 
     def forget_gradients(self) -> None:
         for watched in self._watched.values():
@@ -105,26 +100,22 @@ class OptimizerWatch:
         self._stepping.append(optimizer)
         if len(self._stepping) > 1:
             return None
-        watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_before or 0))
-        closure, is_pass = kwargs.get("closure", args[1] if len(args) > 1 else None), self._updates_before is None
-        if callable(closure) and (is_pass or _evaluates_once(optimizer)):
+        watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_before))
+        closure = kwargs.get("closure", args[1] if len(args) > 1 else None)
+        if callable(closure) and _evaluates_once(optimizer):
             with torch.enable_grad():
                 loss, closure = closure(), None
             args, kwargs = args[:1], kwargs | {"closure": lambda: loss}
-        if not is_pass:
-            self.before_step(parameters)
+        self.before_step(parameters)
         self.unstepped = 0
         self.constraints.compare()
         self.rivalry.note_step(optimizer, parameters)
-        updates = (self._updates_before or 0) + self._ends_update
+        updates = self._updates_before + self._ends_update
         is_due = self._ends_update or updates > watched.updates_made  # a loop may not step with every batch
         self._has_moved |= is_due or callable(closure)
         watched.updates_made, watched.mean.parameters = updates, parameters
         if not (callable(closure) or (is_due and not watched.mean.count and not self.screens)):
             watched.hidden = {parameter: parameter.grad for parameter in parameters}
-            if is_pass and (scale := getattr(optimizer, "grad_scale", None)) is not None:
-                for parameter in parameters:  # a fused optimizer undoes a GradScaler's factor itself
-                    parameter.grad = None if parameter.grad is None else parameter.grad / scale
             self.skipped |= not watched.mean.add(copy=True)
             if is_due:
                 watched.mean.release()

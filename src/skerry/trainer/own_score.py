@@ -28,8 +28,6 @@ from skerry.trainer.scoring import SPOTCHECK_SHARE, SPOTCHECKS, site_info
 
 
 class OwnScore:
-    """A loop's withheld rows must pass through the loop, so it has a score only on those of `site_heldout`."""
-
     def __init__(self, bundle: Bundle, model: nn.Module) -> None:
         self._withheld: Data | None = None
         self._bundle, self._model = bundle, model

@@ -18,15 +18,19 @@ FIRST_REST_SHARE = 1 / 1024  # of the training time
 
 class Pace:
     def __init__(self, plan: Plan, index: int, rows: int = 1) -> None:
-        self._steps, self._cutoff_s = site_updates(plan, rows), plan.cutoff_s
+        self._plan, self._index, self._cutoff_s = plan, index, plan.cutoff_s
+        self.plan_for(rows)
         self.end_s = plan.cutoff_s  # an order can move it, which cuts the planned course short
         self._gossips = plan.gossip.rounds > 0
         self._is_exact = plan.training.steps is not None and not self._gossips
-        self._burst_steps = min(MOST_BURST_STEPS, max(1, int(MOST_BURST_SHARE * (self._steps or 0))))
-        self._offset_steps = self._burst_steps * index / len(plan.sites)
         self._overtime_s = min(OVERTIME_S, plan.merge.grace_s / 4)
         self._not_before_s = self._rest_s = 0.0
         self._rolled_back_at = -RECOVERY_STEPS
+
+    def plan_for(self, rows: int) -> None:
+        self._steps = site_updates(self._plan, rows)
+        self._burst_steps = min(MOST_BURST_STEPS, max(1, int(MOST_BURST_SHARE * (self._steps or 0))))
+        self._offset_steps = self._burst_steps * self._index / len(self._plan.sites)
 
     def progress(self, done: int, elapsed_s: float) -> float:
         """With `steps` and no gossip this depends on the steps alone, so that a restart cannot change the weights."""

@@ -111,6 +111,6 @@ class Reporter:
             data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes(), *filter(None, [self.doubt])))),
             readiness="untrained" if self._trainee.may_show_a_row else "unjudged" if awaits_verdict else "ready",
         )
-        if self._trainee.size.rows is not None:  # a loop has not yet shown rows enough to hide each
+        if self._trainee.may_show_a_row:
             status = replace(status, loss=None, accuracy=None, score=None)
         self._link.send(Report(status))

@@ -11,13 +11,12 @@ import math
 import os
 import time
 import warnings
-from collections import deque
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.daemon import trainer_messages as messages
@@ -33,8 +32,8 @@ from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
-from skerry.tasks.objective import Loss
 from skerry.tasks.projection import breach, constrain
+from skerry.tasks.undo import modes_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.source import GradientSource
@@ -48,6 +47,7 @@ from skerry.trainer.inbox import Inbox
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.own_loop import OwnLoop
 from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
@@ -68,34 +68,25 @@ class Run(Recording):
     """Made by `skerry.join`. `manifest` is set by `final_model`."""
 
     def __init__(
-        self,
-        bundle: Bundle,
-        trainee: Trainee,
-        link: DaemonLink,
-        loss: Loss | None = None,
-        lengths: Mapping[LRScheduler, int] | None = None,
+        self, bundle: Bundle, trainee: Trainee, link: DaemonLink, loop: OwnLoop, lengths: Mapping[LRScheduler, int]
     ) -> None:
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
-        self.least_steps = site_updates(bundle.plan, trainee.rows) or 0  # if the site is up throughout
-        self._stated_lengths, self._schedules, self._holding = lengths or {}, Schedules({}), ExitStack()
-        self.on_epoch: Callable[[int], None] = lambda _: None  # an adapter tells the samplers its number
-        trainee.feed.on_epoch = lambda number: self.on_epoch(number)
+        self._stated_lengths, self._schedules, self._holding = lengths, Schedules({}), ExitStack()
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._optimizers.before_step = trainee.shocks.before_step
         self._optimizers.before_update = lambda optimizer: trainee.unmoved.before_step(optimizer)
         self._bundle, self._link = bundle, link
-        self.intake = Intake(bundle, trainee, loss)
+        self.intake = Intake(bundle, trainee, loop)
         checkpoints = Checkpoints.of(bundle, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
         self._effort = Effort(bundle.plan, trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
-        self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
+        self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loop)
         self._own_score = OwnScore(bundle, trainee.model)
         trainee.own_scores = lambda: self._own_score.at(trainee.steps, trainee.mixer.age)
-        self._passes: Generator[Any, None, None] | None = None
-        self._pass_batches, self._pid = 0, os.getpid()
+        self._pid = os.getpid()
         self._buffers = BufferUndo(trainee.model, [each.name for each in bundle.plan.layout.tensors if each.changes])
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
         self._elapsed_s = self._inbox.elapsed_s
@@ -107,23 +98,25 @@ class Run(Recording):
         self._checked = False  # the weights are sound, and no step has followed
         self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
+            if loop.stated_rows is None:
+                self._weigh(max(trainee.rows, checkpoint.label.weight))
             trainee.resume(checkpoint)
             link.emit("resumed", steps=trainee.steps, is_refused=bool(checkpoint.label.refused))
             self._frozen |= trainee.has_frozen
-        self._lacks_rows = not (self._frozen or self._plan.training.hides(trainee.rows))
-        if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
-            self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
-            link.emit("too_few_rows", problem=self._reporter.problem)
+        self._lacks_rows = False
+        self._check_rows()
         self._follower = Follower(bundle, trainee, self._inbox.offer, self._reporter.report_if_due)
         self._reporter.enter(self._frozen_state() if self._frozen and not self._lacks_rows else "waiting")
 
     @property
     def steps(self) -> int:
-        """How many steps are in the model, over all restarts. One batch is one step.
+        """How many steps are in the model, over all restarts. One batch is one step."""
+        return self._trainee.steps
 
-        While the loop gets batches for aligning, this counts on, so that its periodic work keeps its pace.
-        """
-        return self._trainee.steps + self._pass_batches
+    @property
+    def least_steps(self) -> int:
+        """How many it will take if the site is up throughout."""
+        return site_updates(self._plan, self._trainee.rows) or 0
 
     @property
     def progress(self) -> float:
@@ -131,13 +124,14 @@ class Run(Recording):
         return 1.0 if self._frozen else self._pace.progress(self._trainee.feed.updates, self._elapsed_s())
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
-        """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
+        """Batches of the `DataLoader`'s dataset in a random order, each when its step is due, until the cutoff.
 
-        More batches may follow while the fleet aligns. The loop treats them like the others.
-
-        In place of a loader, a function may take the number of batches used so far and return all that follow.
-        That resumes at once, where a loader has to read its way back to the middle of a pass.
+        They have its batch size and its `collate_fn`. The site then takes its part in aligning, before this ends.
         """
+        self._end_step()  # of a loop that was left with `break`
+        if loop := self._source.loop:
+            loader = loop.take(loader, is_exact=self._trainee.feed.exact)
+            self._take_loop(loop)
         self._begin()
         batches = self._source.batches(loader)
         while self._await_batch():
@@ -161,17 +155,18 @@ class Run(Recording):
                     yield batch
             self._end_step()
         self._freeze()
-        self._passes = self._align(loop_is_running=True)
-        try:
-            for batch in self._passes:
-                yield batch
-                self._pass_batches += 1
-        finally:
-            self._leave_passes()
+        self._align()
+
+    def loss(self, batch: Any) -> Tensor:
+        """The loss that the passes use: the task's, or the one that `join` was given. It also shows in the status."""
+        assert self._source.loop
+        self.record_loss(loss := self._source.loop.loss(self._trainee.model, batch))
+        return loss
 
     def take_task(self, gradients: TaskGradients | None) -> None:
-        """For `skerry node`, whose loop needs no watching."""
-        self._source.take_task(gradients)
+        """For `skerry node`, whose batches come from a function of their number."""
+        self._source.loop = None
+        self._source.take_gradients(gradients)
         self._own_score.take_task(gradients)
         self._optimizers.constraints.weights = []
 
@@ -190,16 +185,13 @@ class Run(Recording):
     def watching(self) -> Iterator[None]:
         """Entered by `join`."""
         with self._optimizers.watching(), self._holding:
-            try:
-                yield
-            finally:
-                self._leave_passes()
+            yield
 
     def final_model(self) -> nn.Module:
         """Wait for the merge, load its result into the model that was given to `join`, and return that model."""
         self._begin()
         self._freeze()
-        deque(self._align(loop_is_running=False), maxlen=0)  # a loop that was left early still gets the correction
+        self._align()  # a loop that was left early still gets the correction
         while not self._inbox.finished:
             self._inbox.listen(math.inf)
         self._holding.close()
@@ -236,10 +228,31 @@ class Run(Recording):
         if is_unsaved and problem:
             raise RunFailed(f"The steps after step {self._checkpointer.durable_steps:,} are lost, because {problem}.")
 
+    def _take_loop(self, loop: OwnLoop) -> None:
+        self._trainee.batch_rows = loop.batch_rows
+        self._source.take_gradients(loop.gradients)
+        self.record_problem(loop.warning)
+        self._source.check_loss(self.record_problem)
+        self._own_score.take_task(loop.gradients)
+        if not self._has_begun:
+            self._weigh(loop.rows)
+            self._check_rows()
+
+    def _weigh(self, rows: int) -> None:
+        self._trainee.weigh(rows)
+        self._pace.plan_for(rows)
+        self._effort = Effort(self._plan, rows)
+
+    def _check_rows(self) -> None:
+        """A site with too few takes no step, no turn and no pass."""
+        if not (self._plan.training.hides(self._trainee.rows) or self._lacks_rows):
+            self._lacks_rows = not self._frozen
+            self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
+            self._link.emit("too_few_rows", problem=self._reporter.problem)
+
     def _begin(self) -> None:
         keep_sigterm()
         self._end_step()  # of a loop that was left with `break`
-        self._leave_passes()
         if self._has_begun:
             return
         self._has_begun = True
@@ -256,7 +269,7 @@ class Run(Recording):
 
     def _enter_loop(self) -> None:
         """With `steps`, each batch is an update, so a scheduler without a stated length keeps the loop's pace."""
-        found = self._trainee.schedulers(()) if self._plan.training.updates and not self._frozen else []
+        found = self._trainee.schedulers() if self._plan.training.updates and not self._frozen else []
         schedules = Schedules(all_lengths(found, self._stated_lengths, self.least_steps), self.record_problem)
         self._trainee.enter_loop(lambda scheduler: schedules.step_at(scheduler, self.progress), schedules.replayed)
         self._schedules = schedules
@@ -345,7 +358,6 @@ class Run(Recording):
             self._is_skipped, self._check_at_s = False, 0.0  # the weights may be why
         else:
             self._trainee.steps += 1
-            self._trainee.size.count()
         if self.ends_update:
             self._trainee.feed.updates += 1
             self._owes_mixer = True
@@ -418,21 +430,18 @@ class Run(Recording):
     def _frozen_state(self) -> TrainerState:
         return "aligning" if self._follower.is_due else "done"
 
-    def _align(self, *, loop_is_running: bool) -> Generator[Any, None, None]:
+    def _align(self) -> None:
+        model = self._trainee.model
         self._trainee.mixer.rest()
         initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         if self._follower.is_due:
             if not self._inbox.finished:
-                yield from self._follower.follow(self._source.gradients(loop_is_running=loop_is_running))
+                gradients = self._source.gradients()
+                with thawed(model, self._plan.layout), modes_kept(model):
+                    self._follower.follow(gradients)
             self._reporter.enter("freezing")
             self._follower.finish()
             self._reporter.enter("done")
-
-    def _leave_passes(self) -> None:
-        """A loop may keep the iterator that it has left."""
-        passes, self._passes, self._pass_batches = self._passes, None, 0
-        if passes is not None:
-            passes.close()
 
     def _checkpoint(self, *, at_cutoff: bool = False) -> None:
         if self._ensure_sound():

@@ -53,9 +53,9 @@ class Schedules:
         return length and min(length - 1, int(progress * length + 1e-6))
 
     @contextmanager
-    def held(self, others: Iterable[LRScheduler] = ()) -> Iterator[None]:
+    def held(self) -> Iterator[None]:
         """Meanwhile `step` does nothing. Their classes are changed, since an attribute would enter their state."""
-        held = with_parts([*self.lengths, *others])
+        held = with_parts(self.lengths)
 
         def unless_held(step: Callable[..., None]) -> Callable[..., None]:
             @wraps(step)

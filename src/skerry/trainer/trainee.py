@@ -20,6 +20,7 @@ from skerry.formats.traces import Meeting, OwnScores
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.resting import Unmoved
+from skerry.learning.retention.keeper import census_of
 from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
@@ -36,7 +37,6 @@ from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
 from skerry.trainer.frozen import Frozen
 from skerry.trainer.left_out import LeftOut
-from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.mending import Built, settings_of
 from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.overwriting import overwrites
@@ -47,6 +47,7 @@ from skerry.trainer.tree import flatten, unflatten
 from skerry.trainer.unplanned import check_buffers
 
 LEAST_PROGRESS = 1 / 256  # the codec limits how far any contribution is coarsened
+FEW_ROWS = "its loop has trained on fewer than {} rows, so peers could read one from what it sent (training.least_rows)"
 
 
 class Stateful(Protocol):
@@ -81,7 +82,8 @@ class Trainee:
         self.feed = Feed(
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
-        self.size, self.classes = LoopSize(plan.training.least_rows), ClassCounter()
+        self.batch_rows: int | None = None  # of a user's loop
+        self.classes = ClassCounter()
         self.class_means = ClassMeans(plan.training.least_rows, _recorded_classes(plan))
         self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
@@ -103,11 +105,21 @@ class Trainee:
     @property
     def refusal(self) -> str | None:
         """Why the site must train no shared weight, if its readings are far from the fleet's, or too few."""
-        return self.mixer.scales.refusal or (self.size.problem if self.may_show_a_row else None)
+        return self.mixer.scales.refusal or (
+            FEW_ROWS.format(self._plan.training.least_rows) if self.may_show_a_row else None
+        )
 
     @property
     def may_show_a_row(self) -> bool:
-        return self.steps > 0 and self.size.rows is not None
+        return bool(self.steps and self.batch_rows and not self._plan.training.hides(self.steps * self.batch_rows))
+
+    def weigh(self, rows: int) -> None:
+        """A loop's rows are known only once it has named its loader."""
+        self.rows = rows
+        self.feed.plan_for(site_updates(self._plan, rows))
+        self.mixer.weigh(rows)
+        if census := census_of(self.model):
+            census.weigh(rows)
 
     def notes(self) -> list[str]:
         return [*self.left_out.notes(), *self.mixer.scales.notes()]
@@ -132,7 +144,6 @@ class Trainee:
     def end_update(self) -> None:
         """One without a step has not begun, so a restart makes up for the batches of data that had gone."""
         self.unmoved.end_update()
-        self.frozen.end_update()
         if self._before_update and self.steps > self._before_update.steps:
             self._before_update = None
 
@@ -159,7 +170,7 @@ class Trainee:
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
-        unmoved = self.unmoved.encode(self.frozen.refrozen)
+        unmoved = self.unmoved.encode()
         label = replace(label, left_out=self.left_out.rows, unmoved=unmoved, own_scores=self.own_scores())
         label = replace(label, class_means=self.class_means.encoded(mixer.scales.of_batches, self.rows))
         rest = {
@@ -168,7 +179,6 @@ class Trainee:
             "mixer": None if at_cutoff else mixer.state_dict(),
             "soundness": self.soundness.scale,
             "feed": feed,
-            "rows": self.size.rows,
             "habits": self.habits and self.habits.state_dict(),
             "readings": [each.state_dict() for each in self._readings()],
             "loop": {
@@ -196,7 +206,7 @@ class Trainee:
 
     def resume(self, checkpoint: Checkpoint) -> None:
         rest = self._load(checkpoint)
-        self.has_frozen, self.size.rows = not rest.get("mixer"), rest.get("rows")
+        self.has_frozen = not rest.get("mixer")
         if rest:
             self.feed.load_state_dict(rest["feed"])
             self.recall_readings(rest)
@@ -239,9 +249,9 @@ class Trainee:
         """Those that the loop named."""
         return list(self._named_optimizers().values())
 
-    def schedulers(self, others: Iterable[Optimizer]) -> list[LRScheduler]:
-        """Of every optimizer that the loop named, and of the `others`."""
-        return [scheduler for optimizer in (*self.optimizers, *others) for scheduler in _find_schedulers(optimizer)]
+    def schedulers(self) -> list[LRScheduler]:
+        """Of every optimizer that the loop named."""
+        return [scheduler for optimizer in self.optimizers for scheduler in _find_schedulers(optimizer)]
 
     def roll_back(self, checkpoint: Checkpoint | None, others: Iterable[Optimizer] = ()) -> None:
         """The data, the random state and the rates go on, or the same steps would only go wrong in the same way.
@@ -300,7 +310,7 @@ class Trainee:
         self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:
             return {}
-        if checkpoint.label.refused == self.size.problem:  # more rows may follow
+        if (checkpoint.label.refused or "").startswith(FEW_ROWS.partition("{")[0]):  # more rows may follow
             self.mixer.scales.refusal = None
         rest: dict[str, Any] = unflatten(checkpoint.rest)
         if self._plan.version == 1:  # it guessed its core, so the optimizer's state and gossip's may fit no other

@@ -17,16 +17,6 @@ MOST_BATCHES, MOST_BYTES = 512, 64 << 20
 JUDGING_SHARE, MOST_JUDGING = 0.1, 16  # of the batches, to steer by, and again to judge by
 
 
-def fewest_rows(batch: Any, batch_size: object) -> int:
-    """Its first axis may be that of time, or of a graph's nodes. A sample that counted those would pass for whole."""
-    shapes = [
-        leaf.shape for leaf in nested.leaves(batch) if getattr(leaf, "ndim", 0) and not getattr(leaf, "is_nested", 0)
-    ]
-    rows, second, last = nested.rows_in(batch), (shapes[0][1:2] if shapes else ()), (shapes[-1][:1] if shapes else ())
-    shown = [length for length in (*second, *last) if length == batch_size or second == last]
-    return min([rows, *map(int, shown)])
-
-
 class BatchSample:
     """Of the first batches that hold as many `rows` as the site has, so that few rows are in it twice."""
 

@@ -10,7 +10,7 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.whole.task_source import TaskSource
 from skerry.tasks.loading import SiteInfo
 from skerry.whole.steering import Steering
-from tests.trainer.test_bad_rows import result, task_with
+from tests.trainer.test_bad_rows import task_with
 
 
 def errors(shares, loss=None, every=50, kind=nn.Linear):
@@ -26,7 +26,7 @@ def errors(shares, loss=None, every=50, kind=nn.Linear):
     true, source, found, losses = model.weight.grad.clone(), TaskSource(gradients, model, 0, None), [], []
     for _ in range(300):
         assert source.begin_pass(Steering(), 128) == 128
-        losses.append(result(source.backward()).mean)
+        losses.append(source.backward().mean)
         found.append((model.weight.grad - true).flatten() / true.norm())
     return torch.stack(found), sum(losses) / len(losses) / true_loss - 1
 

@@ -1,11 +1,11 @@
-"""Adjusts a classifier's loss during the passes, by a hook on its outputs, so that a user's own loop gets it too.
+"""Adjusts a classifier's loss during the passes, by shifting its outputs.
 
 It has two parts: the fleet's mix of classes, if the metric counts them alike, and how the site's differs from that, if
 the task asks for it: see `whole.class_mix`. Both come from rows that train.
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property, partial
 from statistics import fmean
 
@@ -19,7 +19,7 @@ from skerry.formats.class_shares import FleetMix, Present
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.failures import describe_error
-from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, shifted_outputs
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Floats
@@ -29,14 +29,14 @@ MOST_WATCHED = 256  # outputs of a batch
 
 
 class ClassShift:
-    """It does nothing for a task with a loss of its own. Nor does it balance a loop's, which may do that itself.
+    """It does nothing for a task with a loss of its own.
 
-    `task` loads the task when it is first needed. Without `data`, the site runs a loop. An error in reading what the
-    loss needs fails the batch, and is not remembered, so that no site aligns on another loss than its peers.
+    An error in reading what the loss needs fails the batch, and is not remembered, so that no site aligns on another
+    loss than its peers.
     """
 
-    def __init__(self, task: Callable[[], Task], model: nn.Module, site: SiteInfo, data: Data | None = None) -> None:
-        self._load, self._model, self._data, self._site = task, model, data, site
+    def __init__(self, task: Task, model: nn.Module, data: Data) -> None:
+        self._task, self._model, self._data = task, model, data
         self.is_drawn = False  # rare classes are drawn more often, which balances them already. Until `adjust`
         self._is_wanted = False
         self._present: Present = ()
@@ -78,28 +78,19 @@ class ClassShift:
     @contextmanager
     def applied(self) -> Iterator[None]:
         hooks: list[Callable[[Tensor], Tensor]] = []
-        if self._data is None and self.trouble:  # a loop must not meet the error. It sits the pass out
-            pass
-        elif self._is_wanted and self._own:
+        if self._is_wanted and self._own:
             hooks.append(partial(_without_own_mix, self._own))
         elif self._leanings is not None and self.vote:
             hooks.append(self._watch)
         if not self.is_drawn and self._balanced:
             hooks.append(partial(balancing, known=self._mix.shares, are_flags=self._balanced.kind == "flags"))
-        if self._data is not None:
-            with shifted_outputs(self._model, hooks):
-                yield
-            return
-        with ExitStack() as undo:
-            for hook in hooks:
-                undo.enter_context(self._model.register_forward_hook(partial(_on_outputs, hook)))
+        with shifted_outputs(self._model, hooks):
             yield
 
     def _watch(self, outputs: Tensor) -> Tensor:
         assert self._own and self._leanings is not None
-        with suppress(Exception):  # a loop may also call its model for other outputs
-            if len(lines := outputs.detach().flatten(0, -2)[:MOST_WATCHED]):
-                self._leanings.append(self._own.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
+        if len(lines := outputs.detach().flatten(0, -2)[:MOST_WATCHED]):
+            self._leanings.append(self._own.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
         return outputs
 
     @cached_property
@@ -108,10 +99,6 @@ class ClassShift:
         with tolerated():
             return self._own if self._own and self._task.has_any_class_anywhere else None
         return None
-
-    @cached_property
-    def _task(self) -> Task:
-        return self._load()
 
     @cached_property
     def _mix(self) -> FleetMix:
@@ -124,24 +111,19 @@ class ClassShift:
 
     @cached_property
     def _own(self) -> ClassMix | None:
-        if self._task.loss is not None or (self._data is None and self._task.contract.outputs) or not self._fleet.any():
+        if self._task.loss is not None or not self._fleet.any():
             return None
         with random_state_kept():
-            data = self._task.site_data(self._site) if self._data is None else self._data
-            own = self._task.objective(self._model, data).class_counts(data)
+            own = self._task.objective(self._model, self._data).class_counts(self._data)
         return ClassMix(own.numpy(), self._fleet) if own is not None and own.any() else None
 
     @cached_property
     def _balanced(self) -> Objective | None:
-        if self._data is None or not self._task.is_balanced:
+        if not self._task.is_balanced:
             return None
         with random_state_kept():
             objective = self._task.objective(self._model, self._data)
         return objective if objective.kind in ("classes", "flags") else None
-
-
-def _on_outputs(hook: Callable[[Tensor], Tensor], model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
-    return hook(outputs)
 
 
 def _without_own_mix(own: ClassMix, outputs: Tensor) -> Tensor:

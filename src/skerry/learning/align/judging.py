@@ -5,14 +5,13 @@ the site. If it has withheld fewer, they give only a coarse vote, and rows that 
 It counts the rows that it had to skip, and says what it could not check.
 """
 
-import dataclasses
 import math
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
-from typing import Any, Protocol
+from typing import Any
 
 import torch
 from msgspec.structs import replace
@@ -21,11 +20,10 @@ from torch import nn
 from skerry.data.batches import Data, for_model, row_count
 from skerry.data.devices import host_copy, is_device_error, tolerated
 from skerry.data.nested import rows_in
-from skerry.data.sifting import NOT_FINITE, Cause, Faults, numbered
+from skerry.data.sifting import NOT_FINITE, Cause, numbered
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Gap, Lack, Withheld
-from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.judged_rows import JudgedRows, as_given, of_own_class
 from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
@@ -42,31 +40,8 @@ from skerry.validation.copies import MISLEADING
 from skerry.validation.evidence import Judged
 from skerry.validation.sums import Summing, Trial, folded, vote_of
 
-ROUNDING = 1.02  # times an error, which another precision or device can explain
 OWN_PARTS = 4  # of the rows, which show how sure a task's own metric is
 RIVALS = "average", "final"
-
-Tried = tuple[float, list[float], list[Prediction]]  # what a loop makes of a model: the first three of `Trial`
-
-
-class Gradients(Protocol):
-    """What a site with a task and one with a loop of its own both have."""
-
-    shift: ClassShift
-    doubt: str  # why the withheld rows may not be unseen
-
-    @property
-    def repeats(self) -> float:
-        """How often a row is in the judging batches, on average."""
-
-    @property
-    def judging(self) -> Iterable[Any]: ...
-    @property
-    def is_sampled(self) -> bool: ...
-
-
-class Loop(Gradients, Protocol):
-    def fault_in(self, batch: Any) -> Generator[Any, None, Cause | None]: ...
 
 
 @dataclass(frozen=True)
@@ -95,7 +70,7 @@ class Judging:
         gradients.leave_unjudged(withheld.skipped | withheld.lost)
         if withheld and (weighted := list(gradients.weighted_judging)):
             withheld.batches, withheld.weights = map(list, zip(*weighted, strict=True))
-        if self.training.hides(self.rows) and not self.training.hides(self._count(withheld, gradients.repeats)):
+        if self.training.hides(self.rows) and not self.training.hides(self._count(withheld)):
             with self.noting("withheld"):
                 others = islice(gradients.batches, math.ceil(self.training.least_rows / BATCH_ROWS))
                 filled = JudgedRows.of(numbered([*withheld.batches, *others]))
@@ -121,40 +96,6 @@ class Judging:
             self._try(name, gradients.task, gradients.objective, heldout)
         return self._sums(gradients, gradients.objective, JudgedRows(), heldout, JudgedRows())
 
-    def by_loop(
-        self,
-        gradients: Loop,
-        task: Task | None,
-        objective: Objective,
-        try_model: Callable[[list[Any]], Generator[Any, None, Tried]],
-    ) -> Generator[Any, None, Withheld]:
-        """Held-out rows do not pass through the loop, so they judge only if it uses the model as the task would."""
-        withheld, heldout = JudgedRows(), self._heldout(task)
-        with self.noting("withheld"):
-            if self.training.hides(self.rows):
-                withheld = JudgedRows.of(numbered(gradients.judging, keeps_size=True))
-                shares = (rows_in(x) * share_that_counts(x, objective) for x in withheld.batches)
-                withheld.known_share = sum(shares) / max(1, len(withheld))
-
-        def try_all() -> Iterator[Any]:
-            withheld.tried.clear()
-            for name in self._each_model(gradients, withheld) if withheld else ():
-                if not self._may_know(name):
-                    withheld.tried[name] = Trial(*(yield from try_model(withheld.batches)))
-
-        yield from try_all()
-        if not all(math.isfinite(each.loss) for name, each in withheld.tried.items() if name in RIVALS):
-            yield from self._sift_in_loop(gradients, withheld)
-            yield from try_all()
-        has_guesses = bool(withheld.tried and withheld.tried["average"].guesses)
-        for _ in self._each_model(gradients, names=["average"]) if has_guesses and heldout else ():
-            has_guesses = not self._needs_the_loop(objective, withheld)
-        if task and heldout and has_guesses:
-            self._sift(gradients, objective, heldout)
-            for name in self._each_model(gradients, withheld, heldout):
-                self._try(name, task, objective, heldout)
-        return self._sums(gradients, objective, withheld, heldout, JudgedRows())
-
     @contextmanager
     def noting(self, lack: Lack) -> Iterator[None]:
         """An error within means that the site lacks this, and the fleet is told so."""
@@ -167,7 +108,7 @@ class Judging:
 
     def _sift(
         self,
-        gradients: Gradients,
+        gradients: TaskGradients,
         objective: Objective,
         rows: JudgedRows,
         by_loss: Callable[[Any], Cause | None] | None = None,
@@ -187,36 +128,9 @@ class Judging:
             if name == "average" and rows:
                 rows.known_share = sum(rows_in(x) * share_that_counts(x, objective) for x in rows.batches) / len(rows)
 
-    def _count(self, rows: JudgedRows, repeats: float = 1.0) -> int:
+    def _count(self, rows: JudgedRows) -> int:
         """Every sum that leaves the site goes by this."""
-        return round(rows.counting(math.ceil((self.training.least_rows - 0.5) * repeats)) / repeats)
-
-    def _sift_in_loop(self, loop: Loop, rows: JudgedRows) -> Iterator[Any]:
-        """A loop skips whole batches, and so does this. Only what the candidate alone fails on is searched."""
-        for name in self._each_model(loop, names=RIVALS):
-            failed = list[int]()
-            for drawn in rows.draws:
-                if (batch := drawn.batch) is not None and (yield from loop.fault_in(batch)) is not None:
-                    faults = Faults()
-                    yield from drawn.search(loop.fault_in, faults) if name == "final" else ()
-                    failed += faults or drawn.numbers.tolist()
-            if name == "average" and len(failed) == len(rows):  # the loop shows no loss
-                break
-            rows.fail(name, failed)
-
-    def _needs_the_loop(self, objective: Objective, rows: JudgedRows) -> bool:
-        """Whether the average does worse on the rows as they are than in the loop, as when that scales them."""
-        if objective.split(rows.batches[0]) is None:  # only the loop knows how the model takes such a batch
-            return True
-        plain = dataclasses.replace(self, lacks={})._guesses(objective, rows)  # its batches need not suit the model
-        tried = {"average": rows.tried["average"], "final": Trial(0.0, [], plain)}
-        if not all(each.guesses for each in tried.values()):
-            return False
-        sums = Summing(0, self.rows, len(rows), objective.kind, None).sums(tried)
-        if not (sums.average and sums.average.tally):
-            return False
-        (errors,) = sums.by_site
-        return sums.average.excess.standard_errors < -1 and errors.error > ROUNDING * errors.average_error
+        return round(rows.counting(self.training.least_rows))
 
     def _may_know(self, name: str) -> bool:
         return name == "parent" and self.parent_may_know_rows
@@ -230,7 +144,7 @@ class Judging:
                     return rows
         return JudgedRows()
 
-    def _each_model(self, gradients: Gradients, *sets: JudgedRows, names: Iterable[str] = ()) -> Iterator[str]:
+    def _each_model(self, gradients: TaskGradients, *sets: JudgedRows, names: Iterable[str] = ()) -> Iterator[str]:
         """All meet the same noise. What was tried is dropped if the site's own code blows up the weights."""
         gradients.shift.adjust(self.adjusts)
         for name in (each for each in names or self.states if each in self.states):
@@ -292,7 +206,12 @@ class Judging:
         return []
 
     def _sums(
-        self, gradients: Gradients, objective: Objective, withheld: JudgedRows, heldout: JudgedRows, filled: JudgedRows
+        self,
+        gradients: TaskGradients,
+        objective: Objective,
+        withheld: JudgedRows,
+        heldout: JudgedRows,
+        filled: JudgedRows,
     ) -> Withheld:
         chosen, wanted, none = self.training.metric, gradients.shift.adjust(self.adjusts), Withheld(self.rows, 1)
         is_uneven = spreads_of(self.model).are_uneven and (
@@ -311,9 +230,8 @@ class Judging:
             withheld = filled = JudgedRows()
         if withheld.tried:
             unseen = summing(
-                max(1, self._count(withheld, gradients.repeats)),
+                max(1, self._count(withheld)),
                 shares=torch.cat(withheld.weights) if withheld.weights else None,
-                repeats=gradients.repeats,
                 goes_by_loss=is_uneven
                 or wanted is not None,  # errors on a site's own mix favour a model that guesses it
             )

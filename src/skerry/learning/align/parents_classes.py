@@ -1,7 +1,7 @@
-"""Has a site try a candidate on made rows of the classes that have become scarce, for a task and a loop alike."""
+"""Has a site try a candidate on made rows of the classes that have become scarce."""
 
 import math
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,8 +17,8 @@ from skerry.formats.layout import Layout
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Withheld
-from skerry.learning.align.judging import Gradients
 from skerry.learning.align.made_judging import made_tally
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.retention.twin import Inputs
 from skerry.tasks.objective import Objective
@@ -39,21 +39,11 @@ class Maker(NamedTuple):
     meaning: Callable[[Any], Objective]  # for a batch
 
 
-def with_made_rows(
-    judging: Generator[Any, None, Withheld],
-    maker: Maker,
-    model: nn.Module,
-    gradients: Gradients,
-    states: Mapping[str, State],
-) -> Generator[Any, None, Withheld]:
-    return add_made_rows((yield from judging), maker, model, gradients, states)
-
-
 def add_made_rows(
     sums: Withheld,
     maker: Maker,
     model: nn.Module,
-    gradients: Gradients,
+    gradients: TaskGradients,
     states: Mapping[str, State],
 ) -> Withheld:
     """Adds the sums of `made_tally`, with a fourth line put in for the classes that may be more than spare outputs."""

@@ -39,7 +39,7 @@ from skerry.tasks.objective import Objective
 from skerry.tasks.undo import modes_kept
 from skerry.validation.reading import Indexes
 from skerry.validation.sample import BatchSample
-from skerry.validation.split import Withholding
+from skerry.validation.split import Cut, Withholding
 
 PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
 MOST_FAILURES = 8  # batches in a row of which no row can be used, before a site gives up on one gradient
@@ -62,9 +62,10 @@ class TaskGradients:
         site: SiteInfo,
         batch_rows: int = 256,
         withholding: Withholding | None = None,
+        cut: Cut | None = None,
     ) -> None:
         self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        self.cut = (withholding or Withholding(site)).cut(data)
+        self.cut = cut or (withholding or Withholding(site)).cut(data)
         self.training_rows = self.cut.training(data)
         self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
         self._tries = MOST_FAILURES  # only one after all have failed, since the whole fleet's pass waits for them
@@ -73,7 +74,7 @@ class TaskGradients:
         self.is_stream, self.doubt = isinstance(data, IterableDataset), self.cut.doubt
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
         self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
-        self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
+        self._rows, self.shift = 0, ClassShift(task, model, data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
 
     def see(self, batch: Any, rows: int) -> None:
@@ -185,10 +186,6 @@ class TaskGradients:
             parts = self._draws(self.cut.evenly, self.sample.judging, self._unjudged, size)
             return [self.scored(batch) for batch in _batches_of(parts)]
         return []
-
-    @property
-    def repeats(self) -> float:
-        return 1.0
 
     @property
     def is_sampled(self) -> bool:

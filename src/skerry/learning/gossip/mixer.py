@@ -130,6 +130,12 @@ class Mixer:
         self.classes: Callable[[], bytes] = bytes
         self.own_scores: Callable[[], OwnScores | None] = lambda: None
 
+    def weigh(self, rows: float) -> None:
+        """Before its first exchange of this start."""
+        self._rows = self._buffers.rows = rows
+        if not self._tally.exchanges:
+            self._tally.mean_rows = float(rows)
+
     @property
     def age(self) -> float:
         return self._catch_up.age

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -30,17 +30,16 @@ def fit_of(
     least_rows: int,
     enough_rows: int = ENOUGH_ROWS,
     unseen: Any = None,
-    seen: Iterator[tuple[Tensor, Tensor]] | None = None,
 ) -> Fit | None:
     """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
 
     If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
-    `unseen` is a batch of withheld rows. `seen` has the outputs and targets of each batch, if a loop made them.
+    `unseen` is a batch of withheld rows.
     """
 
     def lined_up(batch: Any) -> tuple[Tensor, Tensor, Tensor]:
         parts = objective.parts(batch)
-        outputs, targets = next(seen) if seen else (objective.outputs(model, parts), parts.targets)
+        outputs, targets = objective.outputs(model, parts), parts.targets
         return _lined_up(objective, parts.features, outputs, targets)
 
     with tolerated(), evaluating(model):

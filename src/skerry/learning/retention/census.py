@@ -24,6 +24,11 @@ class Census:
         self._totals = np.array([0.0, rows])  # the rows that were counted, and those that a site has
         self._downs: Census | None = None
 
+    def weigh(self, rows: int) -> None:
+        """A loop's rows are known only once it has named its loader. After a restart, the fleet's mean stays."""
+        if not self._totals[0]:
+            self._totals[1] = rows
+
     def count(self, labels: NDArray[np.float64], rows: int, downs: NDArray[np.float64] | None = None) -> None:
         """For flags, `labels` counts the rows in which each is up, and `downs` those in which it is down."""
         if len(self._sums) != len(labels):

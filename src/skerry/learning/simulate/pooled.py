@@ -51,7 +51,7 @@ class CellGradients:
 
     @cached_property
     def _mixes(self) -> list[ClassMix | None]:
-        return [ClassShift(lambda: self._task, self._model, site, data).vote for site, data in self._rows.items()]
+        return [ClassShift(self._task, self._model, data).vote for data in self._rows.values()]
 
     def _loss(self, pool: "_Pool", chosen: Tensor) -> Tensor:
         batch = for_model((pool.features[chosen], pool.labels[chosen]), self._model)

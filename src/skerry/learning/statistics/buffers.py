@@ -37,7 +37,7 @@ class FleetBuffers:
     """
 
     def __init__(self, model: nn.Module, gossip: GossipPlan, rows: float) -> None:
-        self._model, self._gossip, self._rows, layout = model, gossip, rows, layout_of(model)
+        self._model, self._gossip, self.rows, layout = model, gossip, rows, layout_of(model)
         planned = layout.structure.held if layout.structure else ()
         small = {name for name, buffer in model.named_buffers() if buffer.numel() <= LARGEST_EXACT_BUFFER}
         watched = {*planned, *(small & may_differ_by_choice(model))} if gossip.rounds else set()
@@ -123,7 +123,7 @@ class FleetBuffers:
         """A site ranks high if it has many rows and has met many peers. Its values break ties."""
         self._held = {name: buffer.clone() for name, buffer in self._buffers().items() if name in names}
         lot = zlib.crc32(b"".join(values.float().cpu().numpy().tobytes() for values in self._held.values())) / 2**32
-        self._best_rank = 1 + self._rows * self._exchanges + lot
+        self._best_rank = 1 + self.rows * self._exchanges + lot
         self._ranks[:] = [self._best_rank * (name in names) for name, _ in self._chunks]
 
     def _changed(self) -> list[str]:

@@ -1,20 +1,16 @@
-"""What one site's rows give to whole passes: a gradient for each block, and a reading that steers.
-
-A user's loop may have to compute these, so each is a generator of the batches that the loop must be handed.
-"""
+"""What one site's rows give to whole passes: a gradient for each block, and a reading that steers."""
 
 import math
-from collections.abc import Callable, Generator
-from typing import Any, Protocol
+from collections.abc import Callable
 
 from torch import Tensor
 
 from skerry.formats.class_shares import Present
 from skerry.formats.whole import CodingSettings
-from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.gradient_mean import UNSOUND
 from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.task_source import TaskSource
 from skerry.whole.contradiction import Fit
 from skerry.whole.gradients import Sender
 from skerry.whole.steering import Loss, Reading, Steering
@@ -22,38 +18,11 @@ from skerry.whole.steering import Loss, Reading, Steering
 LONGEST_LAP = 1.5  # in visits for each cell, since a cell may begin again
 
 
-class Source(Protocol):
-    """A site's task, or its own loop."""
-
-    @property
-    def shift(self) -> ClassShift: ...
-
-    @property
-    def classes(self) -> dict[int, int]:
-        """The rows of each, if it can draw them by their worths."""
-
-    def on_error(self, cause: Exception | str, /) -> None: ...
-
-    def begin_pass(self, steering: Steering, rows: int) -> int:
-        """Returns how many of these rows it can give."""
-
-    def backward(self) -> Generator[Any, None, Loss]:
-        """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting."""
-
-    def steering_loss(self) -> Generator[Any, None, Loss]: ...
-
-    def drawn_loss(self) -> Loss:
-        """On rows that train, drawn by their worths, and the same until the next pass. No rows if it draws none so."""
-
-    def fit(self, least_rows: int, /) -> Generator[Any, None, Fit | None]:
-        """After a pass. Without one, the site is never left out."""
-
-
 class Member:
     """`rows` is the site's weight. Simulated members may share one `replica`."""
 
     def __init__(
-        self, replica: Replica, source: Source, coding: CodingSettings, rows: int, least_rows: int, cells: int
+        self, replica: Replica, source: TaskSource, coding: CodingSettings, rows: int, least_rows: int, cells: int
     ) -> None:
         self._replica, self._source, self._rows, self._least_rows = replica, source, rows, least_rows
         self._senders = [Sender(block, coding) for block in replica.blocks]
@@ -78,7 +47,7 @@ class Member:
         has_time: Callable[[], bool] = lambda: True,
         size: float = 1.0,
         present: Present = (),
-    ) -> Generator[Any, None, list[bytes] | None]:
+    ) -> list[bytes] | None:
         """At the replica's weights, on as many of these rows as there is time for, but enough to hide one."""
         replica, source, self._adjusts = self._replica, self._source, steering.adjusts
         source.shift.adjust(steering.adjusts, present)
@@ -91,7 +60,7 @@ class Member:
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
             with replica.norms.watched():
-                loss = yield from source.backward()
+                loss = source.backward()
             is_sound = replica.add_gradient(sums, loss.rows)
             if not loss.rows:
                 break
@@ -110,11 +79,11 @@ class Member:
             source.on_error(UNSOUND)
             return None
 
-    def score_view(self) -> Generator[Any, None, None]:
+    def score_view(self) -> None:
         """After `send`, at the same weights."""
-        self._withheld = _finite((yield from self._source.steering_loss()))
+        self._withheld = _finite(self._source.steering_loss())
         self._drawn = _finite(self._source.drawn_loss()) if self._is_redrawn else Loss(), Loss()
-        self._fit = yield from self._source.fit(self._least_rows)
+        self._fit = self._source.fit(self._least_rows)
         if not self.wants_average:
             self._compare()
 
@@ -122,10 +91,10 @@ class Member:
     def wants_average(self) -> bool:
         return bool(self._drawn[0].rows or (self._withheld.rows and not self._average.rows))
 
-    def score_average(self) -> Generator[Any, None, None]:
+    def score_average(self) -> None:
         """With the replica at its base."""
         if not self._average.rows:
-            self._averages[self._adjusts] = _finite((yield from self._source.steering_loss()))
+            self._averages[self._adjusts] = _finite(self._source.steering_loss())
         if self._drawn[0].rows:
             self._drawn = self._drawn[0], _finite(self._source.drawn_loss())
         self._compare()

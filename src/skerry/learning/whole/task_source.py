@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Generator, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import Any
@@ -56,7 +56,7 @@ def task_fit(
 
 
 class TaskSource:
-    """A `member.Source`. No loop is handed anything, so its generators only return."""
+    """A site's rows, for a `Member`."""
 
     def __init__(self, gradients: TaskGradients, model: nn.Module, site: int, metric: Metric | None) -> None:
         self._gradients, self.shift = gradients, gradients.shift
@@ -83,6 +83,7 @@ class TaskSource:
         self._gradients.on_error(cause)
 
     def begin_pass(self, steering: Steering, rows: int) -> int:
+        """Returns how many of these rows it can give."""
         gradients, classes = self._gradients, self.classes
         if self._classes is None or not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
@@ -99,8 +100,8 @@ class TaskSource:
                 self._strata = Strata.of(gradients, self._model, self._batch_rows, self._visit)
         return count * self._batch_rows
 
-    def backward(self) -> Generator[Any, None, Loss]:
-        yield from ()
+    def backward(self) -> Loss:
+        """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting."""
         assert self._batches is not None
         try:
             strata = self._strata
@@ -112,8 +113,7 @@ class TaskSource:
         rows = 0 if loss is None else max(1, self._batch_rows - skipped)
         return Loss((loss or 0.0) * rows, rows)
 
-    def steering_loss(self) -> Generator[Any, None, Loss]:
-        yield from ()
+    def steering_loss(self) -> Loss:
         gradients = self._gradients
         self._model.eval()
         with torch.no_grad():
@@ -122,6 +122,7 @@ class TaskSource:
         return Loss(total / count * rows, rows) if count else Loss()
 
     def drawn_loss(self) -> Loss:
+        """On rows that train, drawn by their worths, and the same until the next pass. No rows if it draws none so."""
         gradients, rows = self._gradients, min(self._batch_rows, COMPARED_ROWS)
         if self._chances is None:
             return Loss()
@@ -132,8 +133,7 @@ class TaskSource:
             return Loss(sum(rows_in(each) * gradients.scored(each) for each in batches), sum(map(rows_in, batches)))
         return Loss()
 
-    def fit(self, least_rows: int) -> Generator[Any, None, Fit | None]:
-        yield from ()
+    def fit(self, least_rows: int) -> Fit | None:
         seed = self._visit, self._site
         found = task_fit(self._gradients, self._model, least_rows, seed, self._batch_rows, self._chances)
         return found and replace(found, visit=self._visit)

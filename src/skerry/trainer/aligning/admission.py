@@ -4,12 +4,11 @@ Sites compare their readings while they train. One without a checkpoint has miss
 the average's manifest says of it, or else compares its readings with the average's scales.
 """
 
-from collections.abc import Sequence
 from contextlib import suppress
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.formats.manifest import Contributor, Manifest
+from skerry.formats.manifest import Manifest
 from skerry.learning.statistics.panel import REFUSED_READINGS
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.storage.patience import patiently
@@ -40,11 +39,7 @@ def _is_trusted(site: str, average: Manifest, trainee: Trainee) -> bool:
 
 def unmoved_in(bundle: Bundle) -> set[str]:
     """What the average's contributors train and had yet to move."""
-    return {entry.unmoved for entry in contributors_of(bundle)}
-
-
-def contributors_of(bundle: Bundle) -> Sequence[Contributor]:
     with suppress(OSError, BadInput):
         if average := patiently(lambda: read_manifest(bundle.average_path)):
-            return average.contributors
-    return ()
+            return {entry.unmoved for entry in average.contributors}
+    return set()

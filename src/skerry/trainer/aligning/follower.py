@@ -3,8 +3,7 @@
 Between turns it only waits, and holds nothing but the model.
 """
 
-from collections.abc import Callable, Generator, Iterator
-from typing import Any
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -20,8 +19,7 @@ from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import is_admitted, unmoved_in
-from skerry.trainer.aligning.judging import Gradients, judge
-from skerry.trainer.aligning.loop_outputs import Hook
+from skerry.trainer.aligning.judging import judge
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.stored_record import read_record, write_record
@@ -55,17 +53,14 @@ class Follower:
         """Whether the daemon may yet have work for it."""
         return self._schedule is not None
 
-    def follow(self, gradients: Gradients | None) -> Iterator[Any]:
-        """Yields the batches of a user's loop. If that leaves early, a second call starts the turn anew."""
+    def follow(self, gradients: TaskGradients | None) -> None:
         offer, self._visitor = Offer(), None
         gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
         while (schedule := self._schedule) and (order := self._exchange(offer)):
             is_first = isinstance(order, Begin | Score) or (isinstance(order, Errand) and not self._visitor)
             if gradients and is_first and not is_admitted(self._bundle, self._trainee):
                 gradients = None
-            if gradients and is_first:
-                self._trainee.frozen.follow(self._average, lambda: initial_weights(self._bundle))
-            offer = yield from self._obey(order, offer, schedule, gradients)
+            offer = self._obey(order, offer, schedule, gradients)
             is_awaited = isinstance(order, Load | Pass)
             del order
             if (offer.tag is None or offer.handover) and not is_awaited:
@@ -79,9 +74,7 @@ class Follower:
             self._aligner.rest()
         release_freed_memory()
 
-    def _obey(
-        self, order: Order, offer: Offer, schedule: AlignSchedule, gradients: Gradients | None
-    ) -> Generator[Any, None, Offer]:
+    def _obey(self, order: Order, offer: Offer, schedule: AlignSchedule, gradients: TaskGradients | None) -> Offer:
         plan, trainee = self._bundle.plan, self._trainee
         if isinstance(order, Rest):
             return Offer()
@@ -89,15 +82,17 @@ class Follower:
             self._visitor = self._visitor or Visitor(self._bundle, trainee, self._average(), gradients)
             if isinstance(order, Pass):
                 self._count(order.steering.left_out.get(self._bundle.index))
-            with trainee.model.register_forward_hook(Hook(lambda *_: self._report())):
-                return (yield from self._visitor.obey(order, _timer))
+            with trainee.model.register_forward_hook(_Hook(self._report)):
+                return self._visitor.obey(order, _timer)
         self._visitor = None
         if isinstance(order, Score):
             model = average = self._average()
             model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)
-            judging = judge(self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts)
-            with trainee.model.register_forward_hook(Hook(lambda *_: self._report())):
-                return Offer(scores=self._record.counted((yield from judging)))
+            with trainee.model.register_forward_hook(_Hook(self._report)):
+                sums = judge(
+                    self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts
+                )
+            return Offer(scores=self._record.counted(sums))
         aligner = self._aligner = self._aligner or self._start(schedule)
         match order:
             case Begin():
@@ -118,22 +113,16 @@ class Follower:
                     offer, addends=None, report=handover.report, handover=(handover.correction, handover.state)
                 )
         if order.wanted and gradients and not aligner.done:
-            yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
+            gradients.add_to(aligner, _timer(schedule.gradient_s))
             offer.addends = aligner.addends(gradients.withheld_loss)
-            offer.has_failed = not offer.addends and (isinstance(gradients, TaskGradients) or not gradients.absence)
+            offer.has_failed = not offer.addends
             if not isinstance(order, Again):
                 self._count(aligner.finding)
             if offer.addends and (number := aligner.fit_due()) is not None:
-                found = yield from self._measure(gradients, number)
+                found = task_fit(gradients, trainee.model, plan.training.least_rows, (number, self._bundle.index))
                 self._fit = found and replace(found, visit=number)
             offer.fit = self._fit
         return replace(offer, done=aligner.done, report=aligner.report())
-
-    def _measure(self, gradients: Gradients, number: int) -> Generator[Any, None, Fit | None]:
-        least_rows = self._bundle.plan.training.least_rows
-        if isinstance(gradients, TaskGradients):
-            return task_fit(gradients, self._trainee.model, least_rows, (number, self._bundle.index))
-        return (yield from gradients.fit(least_rows))
 
     def _count(self, finding: Finding | None) -> None:
         mixer = self._trainee.mixer
@@ -158,6 +147,19 @@ class Follower:
 
     def _average(self) -> State:
         return StoredState(StateFolder(self._bundle.state_dir).average)
+
+
+class _Hook:
+    """A loss or a metric may copy the model while it has this hook, and the copy's does nothing."""
+
+    def __init__(self, call: Callable[[], None] = lambda: None) -> None:
+        self._call = call
+
+    def __call__(self, *_: object) -> None:
+        self._call()
+
+    def __reduce__(self) -> tuple[type["_Hook"], tuple[()]]:
+        return _Hook, ()
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

@@ -1,7 +1,6 @@
 """A trainer's part in whole passes: it does the errands of its daemon's desk, at weights that the desk gives it."""
 
-from collections.abc import Callable, Generator
-from typing import Any
+from collections.abc import Callable
 
 import numpy as np
 
@@ -9,7 +8,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.align.shared import teachers_of
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.resting import RestingInPasses
-from skerry.learning.whole.member import Member, Source
+from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.merge.align.trainer_port import Correct, Errand, Load, Offer, Pass, Read
@@ -18,7 +17,6 @@ from skerry.tasks.projection import bounded_in_raw_units
 from skerry.tensors import correction
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import unmoved_in
-from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
 from skerry.whole.parts import joined, parts_of
@@ -29,7 +27,7 @@ Timer = Callable[[float], Callable[[], bool]]
 class Visitor:
     """Without `gradients` it can still write the correction."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, average: State, gradients: Gradients | None) -> None:
+    def __init__(self, bundle: Bundle, trainee: Trainee, average: State, gradients: TaskGradients | None) -> None:
         plan, model = bundle.plan, trainee.model
         assert plan.align and plan.align.visits
         self._layout, self._sums, self._plan, self._average = plan.layout, plan.align.sums, plan.align.visits, average
@@ -40,43 +38,40 @@ class Visitor:
         resting = RestingInPasses(model, average, initial, unmoved_in(bundle))
         self._replica = Replica(model, settings, teachers, resting)
         self._member: Member | None = None
-        if isinstance(gradients, TaskGradients):
-            source: Source | None = TaskSource(gradients, model, bundle.index, training.metric)
-        else:
-            source = None if gradients is None or gradients.absence else gradients
-        if source:
+        if gradients:
+            source = TaskSource(gradients, model, bundle.index, training.metric)
             self._member = Member(
                 self._replica, source, settings.coding, trainee.rows, training.least_rows, len(plan.cells)
             )
         self._is_at_last_pass, self._loaded = False, set[int]()
 
-    def obey(self, errand: Errand, timer: Timer) -> Generator[Any, None, Offer]:
+    def obey(self, errand: Errand, timer: Timer) -> Offer:
         replica, member = self._replica, self._member
         is_unscored, loaded = self._is_at_last_pass, self._loaded
         self._is_at_last_pass, self._loaded = False, set()
-        is_loaded = len(loaded) == len(replica.blocks)  # a loop that leaves early makes a new visitor
+        is_loaded = len(loaded) == len(replica.blocks)
         match errand:
             case Load(weights):
                 replica.put((replica.blocks[n], np.frombuffer(each, np.float32)) for n, each in weights.items())
                 self._loaded = loaded | weights.keys()
             case Pass(steering, within_s, size, present) if member and is_loaded:
                 replica.load()
-                if messages := (yield from member.send(steering, self._plan.rows, timer(within_s), size, present)):
+                if messages := (member.send(steering, self._plan.rows, timer(within_s), size, present)):
                     self._is_at_last_pass, parts = True, parts_of(replica.blocks, self._plan.settings)
                     return Offer(addends=[joined(messages[block.number] for block in each.blocks) for each in parts])
             case Read():
                 if member and is_unscored:
-                    yield from self._score(member)
+                    self._score(member)
                 return Offer(kinds=replica.kinds, reading=member.reading() if member else None)
             case Correct() if is_loaded:
                 return self._corrected()
         return Offer()
 
-    def _score(self, member: Member) -> Generator[Any, None, None]:
-        yield from member.score_view()
+    def _score(self, member: Member) -> None:
+        member.score_view()
         if member.wants_average:
             self._replica.load((block, block.base) for block in self._replica.blocks)
-            yield from member.score_average()
+            member.score_average()
 
     def _corrected(self) -> Offer:
         replica, sums = self._replica, self._sums

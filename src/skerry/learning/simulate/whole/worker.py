@@ -2,8 +2,8 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Generator, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -27,8 +27,6 @@ from skerry.whole.parts import parts_of
 from skerry.whole.states import State
 from skerry.whole.steering import Reading, Steering
 from skerry.whole.views import View
-
-T = TypeVar("T")
 
 BATCH_ROWS = {"cpu": 1024, "cuda": 8192}
 
@@ -92,7 +90,7 @@ class Worker:
             if new := [member for member in own.values() if member.wants_average]:
                 self._replica.load((block, block.base) for block in self._blocks)
             for member in new:
-                _result(member.score_average())
+                member.score_average()
         return {site: Sent(messages[site], member.reading()) for site, member in own.items()}
 
     def step(self, sent: Mapping[int, Mapping[int, bytes]], steering: Steering) -> dict[int, tuple[Stepped, int]]:
@@ -115,18 +113,9 @@ class Worker:
         """A member whose gradient is unsound sits the pass out."""
         seed = int(np.random.SeedSequence([self._trial.seed, site, self._passes]).generate_state(1)[0])
         (torch.default_generator.manual_seed if self._device.type == "cpu" else torch.manual_seed)(seed)  # for dropout
-        messages = _result(self._members[site].send(steering, self._plan.rows, present=present))
-        _result(self._members[site].score_view())
+        messages = self._members[site].send(steering, self._plan.rows, present=present)
+        self._members[site].score_view()
         return messages or [b""] * len(self._blocks)
-
-
-def _result(steps: Generator[Any, None, T]) -> T:
-    """A task hands no batch to any loop."""
-    try:
-        raise AssertionError(next(steps))
-    except StopIteration as end:
-        result: T = end.value
-        return result
 
 
 def start(shard: Shard, arguments: tuple[Mapping[str, Tensor], Sequence[int], set[str]]) -> None:

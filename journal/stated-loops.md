@@ -1,0 +1,49 @@
+# A loop states its rows and its loss
+
+## The problem
+
+Up to 0.12.0 a loop's passes were computed by the loop itself. It got more batches after the cutoff, while skerry hid its gradients from its
+optimizer, read its loss as the backward pass began, found its outputs by what it compared them with, tried its modules in two modes, counted
+the different rows in its batches, and worked out which layers it had frozen for good. That was about 900 lines. It made every function between
+the daemon's order and a gradient a generator, and it caused seven known issues. It was also a second, weaker copy of what a task gets: no balancing of
+classes, no allowance for absent ones, no search for a bad row, and a seal on trained rows for any loader but one kind.
+
+## The decision
+
+A loop is turned into a task. Its rows are the loader's dataset with its `collate_fn`, and its loss is the task's or a stated function.
+From there it runs the code of `skerry node`.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where the weight comes from | `rows=`; the task's `site_data`; the loader | The loader. `rows=` could overstate, and `site_data` would load the rows twice. It comes after `join`, so a provisional number serves until then |
+| Whether `loss=` stays | Only the task's loss; or a stated function too | It stays. It is called and never inspected, the documented sample used it, and the adapters need it |
+| A loader in order | Keep its order; shuffle it | Shuffle it. In order, it fitted the last weather, and could give up only whole batches: half of its rows if it had two |
+| A `WeightedRandomSampler` | Follow it in training only; in the passes too; refuse | Refuse. The first tunes the model on another mix in silence, and the second needs weights in both kinds of passes and in the seal |
+| A layer that the loop has frozen | Hold it if most have; train it | Train it, and say so. A layer that nobody has moved still rests, since the average shows that |
+
+## Checking the loss
+
+A loop that gives no `loss` is taken to descend the task's. If it does not, the passes would tune the model on another loss, so that is checked.
+
+| Comparison | Verdict |
+| --- | --- |
+| The two values, as before | Needs a watch on `backward`, and a sum, a scaler or accumulation changes the value but not the descent. At the start all classifiers' losses are near log K |
+| `.grad` before the step | Holds earlier batches, clipping, and what keeping a parent's classes adds |
+| The direction of what the backward pass adds, beside the task's on a private copy | Chosen. It is blind to scale, and leaves the live model's statistics alone |
+
+The two must be within 0.03 radians, in float32 or under either autocast. Three batches in a row must differ. Checks come at batches 4, 12, 36 and so on,
+since label smoothing has the plain gradient's direction while the outputs are still flat. After 64 steps a difference only warns: a refusal then
+would cost an unattended fleet its run, as it would a run that an earlier release began. `tests/trainer/test_stated_loops.py` has eight loops
+that pass, with the same weights to the bit as without the check, and six that are refused.
+
+A loop that adds up losses over several batches before one backward pass cannot be compared, and is told so.
+
+## What went wrong on the way
+
+- Counting the labelled rows by a trial of the loss called Lightning's `training_step` once more before training, which its module noticed. A stated loss is not tried.
+- A first version drew rows with `randperm`. A test of a wild cell under SGD then failed, and it turned out to fail on 0.12.0 too, in 2 orders of 12: each visit of
+  the cell moves the measured scales. That is now a known issue. The draws use torch's `RandomSampler`, so that a shuffled loader keeps the order that it had in a checkpoint of 0.12.0.
+
+## What is still watched
+
+Whether two optimizers follow different losses, which turns gossip's momentum off; and writes to the weights, which can only refuse or warn.

@@ -1,0 +1,141 @@
+"""Checks that a loop which states no loss descends the task's, since the passes will. It can only refuse or warn.
+
+It compares the directions of two gradients for the same batch, weights and random numbers: the loop's, and the task's
+on a private copy of the model. So a scaler, a sum in place of a mean, or a share for accumulation makes no difference.
+An untrained model has much the same gradient under many losses, so the check is repeated as the model learns.
+"""
+
+import copy
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.devices import device_of, is_device_error
+from skerry.tasks.conversion import scalers_of
+from skerry.tasks.failures import UnfitTraining, describe_error
+from skerry.tasks.model import load_tensors, tensors_of
+from skerry.tasks.objective import Loss
+from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.undo import random_state, random_state_kept, set_random_state
+
+FIRST_CHECKED, SPACING = 4, 3  # the batch, and how many times later each further check comes
+IN_A_ROW = 3  # batches that must differ
+MOST_TRIES = 16  # batches of one check
+REFUSES_UNTIL = 64  # steps. A site that has trained for longer is only warned, so that it does not lose the run
+SAME = 0.03  # the sine of the angle between two gradients of one loss
+
+_UPGRADE = (
+    "Give skerry.join the loop's loss as loss=a_function_of_model_and_batch, or use run.loss(batch) in the loop. "
+    'To align on the task\'s loss all the same, add loss="task".'
+)
+DIFFERS = f"The loop descends another loss than the task's, which the passes would tune the model on. {_UPGRADE}"
+UNCHECKED = f"skerry could not check that the loop descends the task's loss, which the passes will use. {_UPGRADE}"
+
+Gradients = dict[str, Tensor]
+
+
+class LossCheck:
+    def __init__(
+        self, model: nn.Module, twin: Callable[[], nn.Module | None], loss: Loss, on_problem: Callable[[str], None]
+    ) -> None:
+        self._model, self._twin, self._loss, self._on_problem = model, twin, loss, on_problem
+        self._batches, self._due, self._tries, self._differing = 0, float(FIRST_CHECKED), 0, 0
+        self._found = DIFFERS
+
+    @contextmanager
+    def around(self, batch: Any, steps: int) -> Iterator[None]:
+        """The loop's work on a batch, after so many `steps`."""
+        self._batches += 1
+        if self._batches < self._due:
+            yield
+            return
+        if (twin := self._twin()) is None:
+            self._warn(UNCHECKED)
+            yield
+            return
+        load_tensors(twin.to(device_of(self._model)), tensors_of(self._model))
+        given, random = copy.deepcopy(batch), random_state()
+        with self._gradients(twin) as found:
+            yield
+        self._note(self._compare(twin, given, random, found), steps)
+
+    def _note(self, is_same: bool | None, steps: int) -> None:
+        self._tries, self._differing = self._tries + 1, self._differing + 1 if is_same is False else 0
+        if is_same:
+            self._due, self._tries = SPACING * self._batches, 0
+        elif self._differing >= IN_A_ROW and steps < REFUSES_UNTIL:
+            raise UnfitTraining(self._found)
+        elif self._differing >= IN_A_ROW or self._tries >= MOST_TRIES:
+            self._warn(self._found if self._differing >= IN_A_ROW else UNCHECKED)
+
+    def _warn(self, problem: str) -> None:
+        self._due = float("inf")
+        self._on_problem(problem)
+        warnings.warn(problem, stacklevel=1)
+
+    @contextmanager
+    def _gradients(self, twin: nn.Module) -> Iterator[Gradients]:
+        """What backward passes add to `.grad` meanwhile. The twin gets the modes in which the model was then."""
+        arrived, found = Gradients(), Gradients()
+
+        def arrive(name: str, gradient: Tensor) -> None:
+            arrived[name] = gradient.detach().to_dense().clone()
+
+        def add(name: str, _: Tensor) -> None:
+            for path, module in twin.named_modules() if not found else ():
+                module.training = modules.get(path, module).training
+            if name in arrived:
+                found[name] = found.get(name, 0) + arrived.pop(name)
+
+        modules = dict(self._model.named_modules())
+        planned = {name for name, weight in twin.named_parameters() if weight.requires_grad}
+        with ExitStack() as hooks:
+            for name, weight in self._model.named_parameters():
+                if weight.requires_grad and name in planned:
+                    hooks.enter_context(weight.register_hook(partial(arrive, name)))  # type: ignore[no-untyped-call]
+                    hooks.enter_context(weight.register_post_accumulate_grad_hook(partial(add, name)))  # type: ignore[no-untyped-call]
+            yield found
+
+    def _compare(self, twin: nn.Module, batch: Any, random: dict[str, Any], found: Gradients) -> bool | None:
+        """None if this batch shows nothing. The loop may have computed in half precision."""
+        if not (0 < _length(found) < float("inf")):
+            return None
+        for ours, theirs in zip(scalers_of(twin), scalers_of(self._model), strict=True):
+            ours.values.copy_(theirs.values)
+            if isinstance(ours, OutputScaler) and isinstance(theirs, OutputScaler):
+                ours.load_state_dict(theirs.state_dict())
+        self._found, device = DIFFERS, device_of(twin).type
+        for half in None, torch.bfloat16, torch.float16:
+            twin.zero_grad()
+            try:
+                with random_state_kept(), torch.enable_grad(), torch.compiler.set_stance("force_eager"):
+                    set_random_state(random)
+                    with torch.autocast(device, half, enabled=half is not None):
+                        loss = self._loss(twin, copy.deepcopy(batch))
+                    torch.autograd.backward(loss)
+            except Exception as error:
+                if is_device_error(error):
+                    raise
+                if half is None:
+                    self._found = f"The task's loss fails on the loop's batches: {describe_error(error)}. {_UPGRADE}"
+                return False
+            weights = dict(twin.named_parameters())
+            if _are_parallel(
+                found, {name: grad.to_dense() for name in found if (grad := weights[name].grad) is not None}
+            ):
+                return True
+        return False
+
+
+def _length(gradients: Gradients) -> float:
+    return float(sum(float(each.double().square().sum()) for each in gradients.values()) ** 0.5)
+
+
+def _are_parallel(ours: Gradients, theirs: Gradients) -> bool:
+    product = sum(float((ours[name].double() * each.double()).sum()) for name, each in theirs.items())
+    return bool(product > (1 - SAME**2) ** 0.5 * _length(ours) * _length(theirs) > 0)
