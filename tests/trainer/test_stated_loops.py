@@ -17,6 +17,7 @@ from skerry.errors import BadInput
 from skerry.tasks.loading import load_task
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.pace import Pace
+from tests.contracts import stating
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -104,9 +105,7 @@ def test_the_passes_use_the_loaders_collate_fn_and_the_stated_loss(lone):
     def loss(model, batch):
         return cross_entropy(model(batch["x"].T), batch["y"], label_smoothing=0.3)
 
-    site = lone(
-        more="import skerry\nCONTRACT = skerry.Contract(skerry.Classes(), split=lambda b: (b['x'].T, b['y']) if isinstance(b, dict) else b)"
-    )
+    site = lone(more=stating("Classes()", "split=lambda b: (b['x'].T, b['y']) if isinstance(b, dict) else b"))
     loader = DataLoader(list(zip(*site.rows, strict=True)), 32, collate_fn=time_first)
     run, _ = train(site, loader, lambda run, _, batch: run.loss(batch).backward(), loss=loss)
     gradients, model = run._source.gradients(), run._trainee.model.eval()

@@ -83,7 +83,7 @@ class Intake:
     def suits(self, batches: Iterator[Any], scales: Scales) -> bool:
         """For a site that no peer has judged, or that has lost the verdict with its disk."""
         with tolerated(), random_state_kept():
-            if not self._met and (model := private_model(self._bundle, self._task, self._trainee.model)):
+            if not self._met and (model := private_model(self._bundle, self._loop.task, self._trainee.model)):
                 sample = [each for each in islice(batches, LEAST_BATCHES) if not isinstance(each, Exception)]
                 sample = sample if self._is_loop else [batch for _, batch in sample if batch is not None]
                 model.to(device_of(self._trainee.model))

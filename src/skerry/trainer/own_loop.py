@@ -48,8 +48,8 @@ PLACE = "The loader"
 _NEEDS = "skerry draws a loop's rows itself, so that it can shuffle them and withhold some."
 _UPGRADE = "DataLoader(dataset, batch_size, shuffle=True)"
 _SAME_FORM = (
-    "Give the loader rows of the form that the task has, and prepare the inputs in its dataset or its collate_fn, or in "
-    "the split of the task's contract."
+    "Give the loader rows of the form that the task has, and prepare the inputs in its dataset or its collate_fn, or "
+    "in the split of the task's contract."
 )
 _KEPT = (
     *("collate_fn", "pin_memory", "pin_memory_device", "timeout", "num_workers", "worker_init_fn"),
