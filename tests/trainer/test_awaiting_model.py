@@ -21,7 +21,7 @@ def test_its_scales_follow_the_clock(tmp_path, monkeypatch):
         site.stop_at = 0 if mixers and len(looks) > 20 else site.stop_at
         return True
 
-    site, model = LoneSite(tmp_path, monkeypatch, "skerry.tasks.tiny", steps=None), tiny.build_model()
+    site, model = LoneSite(tmp_path, monkeypatch, "skerry.tasks.tiny", steps=None, align=False), tiny.build_model()
     resume, mixers, looks = Mixer.resume, [], []
     monkeypatch.setattr(Mixer, "resume", resume_early)
     monkeypatch.setattr(Mixer, "lacks_model", property(lacks_model))
