@@ -76,7 +76,7 @@ def test_a_passing_error_fails_a_batch_and_does_not_leave_the_site_on_another_lo
         pass
     task.fleet_mix, plain = lambda: FleetMix((0.5, 0.25, 0.25)), model(rows)
     with shift.applied():
-        assert (model(rows) - plain)[0, 1] < -2
+        assert (task.meaning.outputs(model, task.meaning.parts((rows, torch.zeros(1)))) - plain)[0, 1] < -2
 
 
 def test_a_class_that_mended_data_has_brought_enters_the_fleets_mix():

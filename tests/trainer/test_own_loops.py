@@ -153,7 +153,7 @@ def test_a_loop_that_sums_losses_gossips_and_trains(fleet, name):
 
 @on_the_fleet
 def test_errors_in_passes_are_counted_and_quote_no_row(fleet):
-    assert fleet["loss"].status.trainer.problem.startswith("2 batch(es) failed in aligning, such as: ValueError")
+    assert fleet["loss"].status.trainer.problem.startswith("1 batch(es) failed in aligning, such as: ValueError")
     assert task.SECRET not in fleet["loss"].output("events.jsonl") + fleet["loss"].output("status.json")
 
 

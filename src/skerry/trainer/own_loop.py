@@ -49,7 +49,7 @@ _NEEDS = "skerry draws a loop's rows itself, so that it can shuffle them and wit
 _UPGRADE = "DataLoader(dataset, batch_size, shuffle=True)"
 _SAME_FORM = (
     "Give the loader rows of the form that the task has, and prepare the inputs in its dataset or its collate_fn, or "
-    "in the split of the task's contract."
+    "in the split of the task's contract. If only a loss can call this model, define loss(model, batch) in the task."
 )
 _KEPT = (
     *("collate_fn", "pin_memory", "pin_memory_device", "timeout", "num_workers", "worker_init_fn"),
