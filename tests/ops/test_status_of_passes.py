@@ -25,3 +25,10 @@ def test_retreats_are_shown_if_there_were_any(retreats):
     seen = SimpleNamespace(align=AlignStatus(47, retreats=retreats), no_gain=False, withheld=None, cut_short=None)
     rows = dict(_aligning_rows(plan_for(northwake(turns="whole")), seen, False))
     assert rows.get("Retreats", "0:").startswith(f"{retreats}:") and ("Retreats" in rows) == bool(retreats)
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_passes_that_learn_nothing_are_a_problem(is_idle):
+    seen = SimpleNamespace(align=AlignStatus(47, is_idle=is_idle), no_gain=False, withheld=None, cut_short=None)
+    rows = dict(_aligning_rows(plan_for(northwake(turns="whole")), seen, True))
+    assert ("have learned nothing so far" in rows.get("Problem", "")) == is_idle

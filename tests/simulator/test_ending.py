@@ -271,6 +271,18 @@ def test_an_order_keeps_the_first_turn_of_a_cell_that_is_cut_off():
         assert shipped(fleet) >= 5
 
 
+def test_passes_that_learn_nothing_are_named_in_the_status_and_in_the_seal(monkeypatch):
+    def told(desk, steering, original=StandInDesk.told):
+        return original(desk, steering)._replace(is_idle=fleet.annals.most_passes >= 2)
+
+    monkeypatch.setattr(StandInDesk, "told", told)
+    with fleet_of(True, 2) as (fleet, _):
+        make_passes(fleet, 6)
+        assert status(fleet, 0).align.is_idle
+        order(fleet, 0)
+        assert shipped(fleet) and fleet.finals[0].manifest.is_idle
+
+
 def test_every_site_reports_a_retreat_once(monkeypatch):
     def told(desk, steering, original=StandInDesk.told):
         return original(desk, steering)._replace(retreats=int(fleet.annals.most_passes >= 2))

@@ -1,8 +1,10 @@
 import json
 
+import torch
 from click.testing import CliRunner
 
 from skerry.cli.main import main
+from skerry.rehearsal.muon import Muon
 from tests.fleets import write_fleet
 
 # The second feature gives away the site, and so its usual label. Only a learner that adjusts for that will ignore it.
@@ -41,6 +43,19 @@ def test_the_baseline_comes_near_the_best_possible_classifier(tmp_path):
     assert 82.5 < baseline["accuracy"] < 86  # 84.1 is the limit
     assert 82.5 < baseline["balanced_accuracy"] < 86
     assert baseline["attempts"][0]["setting"]["adjusted"]
+    finished = [each for each in baseline["attempts"] if each["halfway"]]
+    assert {each["setting"]["optimizer"] == "muon" for each in finished} == {True, False}
+    assert baseline["last_doubling"] == finished[0]["score"]["accuracy"] - finished[0]["halfway"]["accuracy"]
+
+
+def test_muon_moves_every_direction_of_a_filter_about_as_far():
+    torch.manual_seed(0)
+    weight = torch.zeros(16, 8, 3, requires_grad=True)
+    weight.grad = torch.randn(16, 8, 3) * torch.logspace(0, -1.5, 16)[:, None, None]
+    Muon([weight], 0.01, 0.0, torch.float32).step()
+    strengths = torch.linalg.svdvals(weight.detach().flatten(1))
+    assert strengths.max() < 2 * strengths.min() and (weight * weight.grad).sum() < 0
+    assert 0.0015 < weight.detach().square().mean().sqrt() < 0.0025
 
 
 def test_a_baseline_needs_heldout_rows(tmp_path):

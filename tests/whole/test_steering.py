@@ -6,6 +6,7 @@ import pytest
 
 from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import ClassMix
+from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Reading, Steering, steer
 
 SETTINGS, CELLS, MEMBERS, VISITS = WholeSettings(), 10, 8, 700
@@ -126,3 +127,43 @@ def test_uneven_sites_get_a_lower_rate():
     even = highest(lambda _: 100)
     assert highest(lambda seat: 10_000 if seat % 2 else 10) == pytest.approx(even / math.sqrt(2), rel=0.01)
     assert highest(lambda seat: 10 if seat else 10_000) == pytest.approx(0.6 * even, rel=0.01)
+
+
+def with_sureness(sureness_at):
+    """Of the members' slopes, in standard errors, given a site and the steering of its last visit."""
+    random = np.random.default_rng(0)
+
+    def reading_of(site, last):
+        if not last:
+            return Reading(100)
+        slope = 0.01 * (sureness_at(site, last[1]) + random.normal())
+        return Reading(100, fit=Fit(256, 1.0, 1.0, slope, 0.01, 0.0, 0.0, 0.0), visit=last[1].visits)
+
+    return visits(reading_of)
+
+
+def test_passes_that_learn_nothing_say_so_early_and_then_try_a_lower_rate():
+    found = with_sureness(lambda _, steering: 10 * steering.attempt.number)
+    assert not found[VISITS // 20].is_idle and found[VISITS // 10].is_idle and not found[VISITS // 10].attempt.number
+    assert found[VISITS // 4].attempt.number == found[-1].attempt.number == 1
+    assert max(each.pace.rate for each in found[VISITS // 4 :]) < 0.2 and not found[VISITS // 3].is_idle
+    assert with_sureness(lambda *_: 0)[-1].is_idle
+
+
+@pytest.mark.parametrize(
+    "sureness_at",
+    [lambda *_: 1.5, lambda site, _: -50 if site % 7 == 0 else 4, lambda _, steering: 9 * (steering.furthest > 0.15)],
+    ids=["a weak signal", "some wrong signs", "a slow start"],
+)
+def test_passes_that_learn_little_or_late_keep_their_rate(sureness_at):
+    last = with_sureness(sureness_at)[-1]
+    assert not last.attempt.number and not last.is_idle
+
+
+def test_the_floor_is_that_of_the_median_member_and_only_rises():
+    def reading_of(site, last):
+        usual = 0.1 if not last else 0.25 if 0.3 < last[0] < 0.5 else 0.05
+        return Reading(100, floor={0: 1.0, 10: math.nan, 20: 1e-9}.get(site, usual))
+
+    floors = [each.pace.floor for each in visits(reading_of)]
+    assert set(floors[: VISITS // 4]) == {0.1} and set(floors[VISITS // 2 :]) == {0.25}

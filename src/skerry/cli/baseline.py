@@ -7,7 +7,7 @@ import click
 from skerry.cli.options import fleet_argument, json_option, seed_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.config import load_fleet
-from skerry.formats.score import Metric, describe_scores, shown
+from skerry.formats.score import IN_POINTS, Metric, describe_scores, shown
 
 
 @click.command("baseline")
@@ -19,7 +19,7 @@ from skerry.formats.score import Metric, describe_scores, shown
 def command(fleet_path: Path, sites: int | None, seed: int | None, threads: int | None, as_json: bool) -> None:
     """Train the same model on the pooled data.
 
-    Tries several optimizer settings, with and without the sites' logit adjustment, trains the best until they stop
+    Tries Muon, AdamW and SGD, with and without the sites' logit adjustment, trains the best until they stop
     improving, and reports the highest held-out scores. Every site's data must be readable on this machine.
     """
     fleet = load_fleet(fleet_path, sites, seed)
@@ -44,3 +44,7 @@ def command(fleet_path: Path, sites: int | None, seed: int | None, threads: int 
         + describe_scores(baseline.score, baseline.metric),
         markup=False,
     )
+    if (gain := baseline.last_doubling) is not None:
+        metric = baseline.metric
+        size = f"{gain:.2f} points" if metric.name in IN_POINTS else f"{gain:.3g}"
+        console().print(f"The last doubling of its steps gained {size} of {metric.words}.", markup=False)

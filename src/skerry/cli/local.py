@@ -24,7 +24,7 @@ from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
-from skerry.verify.wording import NO_GAIN, budget_would_help, describe_losses, grouped, seal_rows
+from skerry.verify.wording import NO_GAIN, budget_would_help, describe_idle, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 5
 
@@ -124,6 +124,8 @@ def print_summary(summary: Summary) -> None:
         made, due = summary.passes, summary.passes_planned
         passes = f"{made:,} of {due:,} passes" if made <= due else f"{made:,} passes, for {due:,} planned"
         rows.append(("Aligning", f"{passes}; {sealed}"))
+    if summary.is_idle:
+        rows.append(("Problem", describe_idle(is_over=True)))
     if budget_would_help(summary.is_falling, summary.cut_short, summary.withheld):
         rows.append(("", "the loss was still falling, so a larger budget would help"))
     rows += seal_rows(summary.withheld, summary.cut_short, summary.scorecard)

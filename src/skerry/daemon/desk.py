@@ -99,7 +99,9 @@ class SiteDesk:
 
     def told(self, steering: bytes) -> Told:
         known = _steering(steering)
-        return Told(known.adjusts, known.average_loss, known.loss, known.is_falling, known.attempt.number)
+        return Told(
+            known.adjusts, known.average_loss, known.loss, known.is_falling, known.attempt.number, known.is_idle
+        )
 
     async def follow(self, part: int, state: bytes) -> None:
         await asyncio.to_thread(self._of(part).change, PartView.following, state)

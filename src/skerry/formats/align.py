@@ -129,6 +129,7 @@ class Course(Struct, frozen=True):
     gained: float = 0.0  # from one lap to the next, and forgotten in between, over the last half lap or so
     forgotten: float = 0.0
     compared: int = 0  # cells in those means, since the turns last widened
+    is_idle: bool = False  # whole passes have learned nothing
 
 
 class Candidate(Struct, frozen=True, array_like=True):
@@ -169,6 +170,7 @@ class Outcome(Struct, frozen=True, array_like=True):
     candidates: tuple[Candidate, ...] = ()  # the last model, and then the best earlier one
     cut_short: str | None = None  # why, as a clause such as "the fleet ran out of bytes"
     is_falling: bool = False  # more passes would have given a better model
+    is_idle: bool = False  # whole passes have learned nothing
 
 
 class AlignStatus(Struct, frozen=True):
@@ -185,3 +187,4 @@ class AlignStatus(Struct, frozen=True):
     left_s: float = 0.0  # at the pace so far
     cut_short: str | None = None
     retreats: int = 0  # of whole passes: to the average, for a lower rate
+    is_idle: bool = False  # whole passes have learned nothing

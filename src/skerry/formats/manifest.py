@@ -77,6 +77,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     scorecard: bytes = b""  # packed
     refused: Candidate | None = None  # these two are as in the manifest
     is_unjudged: bool = False
+    is_idle: bool = False
 
     @property
     def site(self) -> int:
@@ -128,6 +129,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     class_mix: FleetMix = FleetMix()  # roughly
     taught: Taught = Taught()
     unlike_parent: str = ""  # why the run's initial weights were not scored as the parent
+    is_idle: bool = False  # whole passes learned nothing
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -249,6 +251,7 @@ def final_manifest(
         is_unjudged=seal.is_unjudged,
         cut_short=seal.cut_short,
         is_falling=seal.is_falling,
+        is_idle=seal.is_idle,
         withheld=with_exclusions(seal.withheld, excluded),
         judged_weight=seal.judged_weight,
         absent=average.absent if seal.absent is None else absent,

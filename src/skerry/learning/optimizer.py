@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.core import Core
+from skerry.learning.floors import Lifted
 from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.structure import followed_by, tables_of
@@ -23,8 +24,10 @@ from skerry.learning.transforms.decay import EarlyDecay, SmallFleetDecay
 from skerry.learning.transforms.momentum import Momentum
 from skerry.learning.transforms.normalise import Normalise, Trust
 from skerry.learning.transforms.preconditioner import Preconditioner
-from skerry.learning.transforms.scale import Scale, initial_scales
+from skerry.learning.transforms.scale import InitialScale, Scale
 from skerry.learning.transforms.step import Step, Transform, Update
+from skerry.tasks.contract import PLAIN, Contract
+from skerry.tasks.weights import stated_weights
 
 NORMS = (nn.modules.batchnorm._NormBase, nn.GroupNorm)
 
@@ -36,7 +39,12 @@ class FleetSGD(torch.optim.Optimizer):
     """
 
     def __init__(
-        self, model: nn.Module, *, pretrained: bool = False, settings: LearningSettings = DEFAULT_LEARNING
+        self,
+        model: nn.Module,
+        *,
+        pretrained: bool = False,
+        settings: LearningSettings = DEFAULT_LEARNING,
+        contract: Contract = PLAIN,
     ) -> None:
         super().__init__([p for p in model.parameters() if p.requires_grad], {"lr": settings.rate})
         self._pretrained, self._settings = pretrained, settings
@@ -44,11 +52,18 @@ class FleetSGD(torch.optim.Optimizer):
         self._matrices = [p for p in self._weights if p.ndim > 1 and p[0].numel() > 1]
         self._tables = [table.weight for table in tables_of(model)]
         self._normalised = [layer.weight for layer, _ in followed_by(model, NORMS)]
-        self._scales = initial_scales(self._weights, len(self._matrices), settings.vector_scale)
+        stated = stated_weights(contract, model)
+        self._unfading = {weight for weight, each in stated.items() if each.rate < 1 or each.role == "values"}
+        self.scale = InitialScale(self._weights, len(self._matrices), settings.vector_scale, stated)
         self._masked = [(weight, masks_of(weight)) for weight in self._weights]
         self.before_step: Callable[[torch.optim.Optimizer], None] = lambda _: None  # which torch's hooks can miss
         self.trust: Callable[[], Trust] = lambda: "sound"
         self.confine(Core(model))
+
+    @property
+    def lifted(self) -> list[Lifted]:
+        """The matrices that step by their floors. An embedding's is always safe, since its rows are only looked up."""
+        return [each for each in self.scale.lifted if not any(each.weight is table for table in self._tables)]
 
     def confine(self, core: Core) -> None:
         self._core = core
@@ -93,7 +108,8 @@ class FleetSGD(torch.optim.Optimizer):
         boosts |= dict.fromkeys(self._normalised, settings.normalised_boost)
         decays = dict.fromkeys([] if self._pretrained else self._tables, settings.table_decay)
         decays |= dict.fromkeys(self._normalised, settings.normalised_decay)
-        dense = set(self._matrices) - set(self._tables)
+        decays = {weight: each for weight, each in decays.items() if weight not in self._unfading}
+        dense = set(self._matrices) - set(self._tables) - self._unfading
         switched: list[tuple[float, Transform]] = [
             (
                 settings.damped_directions,
@@ -102,7 +118,7 @@ class FleetSGD(torch.optim.Optimizer):
             (True, Normalise(self._weights, state_of, lambda: self.trust())),
             (settings.longest_step, Clip(settings.longest_step)),
             (settings.step_momentum, Momentum(state_of, settings.step_momentum)),
-            (True, Scale(self._scales)),
+            (True, self.scale),
             (True, Scale(boosts)),
             (True, EarlyDecay(decays, settings.decay_until, core.of if self._pretrained else Tensor.detach)),
             (not self._pretrained, SmallFleetDecay(dense, settings.small_fleet_decay, core.of)),

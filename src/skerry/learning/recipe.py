@@ -13,6 +13,7 @@ import torch
 from torch import Tensor, nn
 
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.learning.floors import bearable_share
 from skerry.learning.influence.gauge import LEAST_PEERS
 from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
@@ -49,7 +50,9 @@ class Recipe:
         settings: LearningSettings = DEFAULT_LEARNING,
         contract: Contract = PLAIN,
     ) -> None:
-        self._model, self._sites, self._settings = model, sites, settings
+        self._model, self._sites, self._settings, self._contract = model, sites, settings, contract
+        self._floor_share: float | None = None
+        self._batch: Any = None  # the last since the last update
         self._label_counts = label_counts if settings.class_prior else None
         self._loss = loss or partial(
             Objective(None if label_counts is None else "classes", None, contract).loss, adjust=self._adjusted
@@ -59,7 +62,7 @@ class Recipe:
         self.optimizer = (
             build_optimizer(self._parameters)
             if build_optimizer
-            else FleetSGD(model, pretrained=pretrained, settings=settings)
+            else FleetSGD(model, pretrained=pretrained, settings=settings, contract=contract)
         )
         self._rates = [float(group["lr"]) for group in self.optimizer.param_groups]
         self._steps, self._typical_norm, self._shocks = 0, 0.0, Shocks()
@@ -94,6 +97,7 @@ class Recipe:
         return loss
 
     def loss(self, batch: Any) -> Tensor:
+        self._batch = batch
         self._losses.append((loss := self._loss(self._model, keeper.see(self._model, batch))).detach())
         return loss
 
@@ -101,11 +105,13 @@ class Recipe:
         """Step by the gradients, and clear them. Returns False, with the weights unchanged, unless all are finite."""
         self._steps += 1
         self._hold_gradients()
+        self._measure_floor()
         keeper.add_gradient(self._model, is_step=True)
         share = self._rate_share(progress)
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share
         if isinstance(self.optimizer, FleetSGD):
+            self.optimizer.scale.floor_share = self._floor_share or 1.0
             is_finite = self.optimizer.step_if_finite(progress, self._prior.fleet_labels if self._prior else math.inf)
         elif is_finite := self._clip():
             self.optimizer.step()
@@ -123,6 +129,7 @@ class Recipe:
         return {
             "numbers": [self._steps, self._typical_norm],
             "gauge": self.gauge.state_dict(),
+            "floor_share": self._floor_share,
             "shocks": self._shocks.state_dict(),
             **(self._prior.state_dict() if self._prior else {"means": None, "meetings": None}),
             **({"flags": self._flags.sums} if self._flags else {}),
@@ -132,6 +139,7 @@ class Recipe:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._steps, *_, self._typical_norm = state["numbers"]  # version 1 has a third number between them
         self._shocks.load_state_dict(state.get("shocks") or Shocks().state_dict())
+        self._floor_share = state.get("floor_share")
         if "gauge" in state:
             self.gauge.load_state_dict(state["gauge"])
             self._was_correcting = self.gauge.is_correcting
@@ -144,6 +152,13 @@ class Recipe:
             self._prior.load_state_dict(state)
         if self._flags and "flags" in state:
             self._flags.sums = np.array(state["flags"])
+
+    def _measure_floor(self) -> None:
+        """Before the first step, and then ever more rarely, since weights that grow can bear more."""
+        batch, self._batch = self._batch, None
+        if isinstance(self.optimizer, FleetSGD) and self._floor_share != 1 and self._steps.bit_count() == 1:
+            share = bearable_share(self._model, self.optimizer.lifted, self._contract, lambda: batch)
+            self._floor_share = max(share or 0.0, self._floor_share or 0.0) or None
 
     def _hold_gradients(self) -> None:
         measured, self._losses = self._losses if self.gauge.is_due(self._steps) else [], []

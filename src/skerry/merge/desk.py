@@ -19,6 +19,7 @@ class Told(NamedTuple):
     loss: float | None = None
     is_falling: bool = False  # more passes would give a better model
     retreats: int = 0  # how often the passes have gone back to the average, for a lower rate
+    is_idle: bool = False  # they have learned nothing, although they have had time to
 
 
 class Desk(Protocol):

@@ -9,7 +9,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import BREACH, describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, is_overdue, needs, problems
-from skerry.verify.wording import NO_GAIN, Row, describe_losses, grouped, seal_rows
+from skerry.verify.wording import NO_GAIN, Row, describe_idle, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
@@ -112,10 +112,12 @@ def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -
         whole = f"about {report.turns:,}" if plan.align.visits else f"up to {plan.align.passes(len(plan.cells)):,}"
         made = f"{report.passes:,}" if plan.align.visits and not report.cells else f"{report.passes:,} of {whole}"
         yield "Aligning", f"{made} passes; {describe_losses(report)}"
+        if report.is_idle:
+            yield "Problem", describe_idle(is_over=not is_aligning)
         if report.retreats:
             yield (
                 "Retreats",
-                f"{report.retreats}: the passes did harm, and began again from the average at a lower rate",
+                f"{report.retreats}: the passes did harm or no good, and began again from the average at a lower rate",
             )
         if report.cells and is_aligning:
             names = [plan.sites[site].name for cell in report.cells for site in plan.cells[cell]]

@@ -2,8 +2,9 @@
 
 The user's model learns from all rows pooled, standardised if they are in raw units.
 Several optimizer settings race, with and without the sites' logit adjustment, and the slower ones drop out. The best
-of each kind trains until two spans in a row gain nothing, and is then annealed. Every choice is made on the
-held-out rows themselves, and each figure is the best that any model reached, so any bias favours the baseline.
+of each kind, and the best with and without Muon, train until two spans in a row gain nothing, and are then annealed.
+Every choice is made on the held-out rows themselves, and each figure is the best that any model reached, so any bias
+favours the baseline.
 
 Trainers run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
 """
@@ -27,7 +28,7 @@ from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.score import IN_POINTS, Metric, Scores, numbers
 from skerry.ops.feature_columns import require_same_columns
-from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting, matrices_of
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, Task, fleets_site, fleets_task
 from skerry.tasks.model import fleets_model
@@ -49,6 +50,7 @@ class Attempt(Struct):
     accuracy: float | None = None
     balanced_accuracy: float | None = None
     score: dict[str, float] = {}  # the best that each score has been
+    halfway: dict[str, float] = {}  # the same after half of its steps, if it was trained to the end
 
 
 class Baseline(Struct, frozen=True):
@@ -61,6 +63,7 @@ class Baseline(Struct, frozen=True):
     rows: int
     batch_size: int
     attempts: tuple[Attempt, ...]  # best first
+    last_doubling: float | None = None  # what the best finished attempt's headline gained in its second half
 
 
 @dataclass(frozen=True)
@@ -122,33 +125,42 @@ def train_baseline(
             pool.measure_scales(model, batch_size)
     entrants = [
         _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
-        for setting in _settings(task, pool)
+        for setting in _settings(task, pool, model)
     ]
     race = _Race(task, heldout, judge, rows // batch_size, threads or len(os.sched_getaffinity(0)), on_score)
     race.run(entrants)
     attempts = tuple(sorted((entrant.best for entrant in entrants), key=judge.merit, reverse=True))
     best = judge.best_of([attempt.score for attempt in attempts])
-    return Baseline(*_accuracies(best), best, metric, count, seed, rows, batch_size, attempts)
+    finished = next((each for each in attempts if each.halfway), attempts[0])
+    end, halfway = metric.of(finished.score), metric.of(finished.halfway)
+    gain = None if end is None or halfway is None else abs(end - halfway)
+    return Baseline(*_accuracies(best), best, metric, count, seed, rows, batch_size, attempts, gain)
 
 
 def _accuracies(scores: dict[str, float]) -> tuple[float | None, float | None]:
     return scores.get("accuracy"), scores.get("balanced_accuracy", scores.get("accuracy"))
 
 
-def _settings(task: Task, pool: Pool) -> list[Setting]:
+def _settings(task: Task, pool: Pool, model: nn.Module) -> list[Setting]:
     settings = []
     for adjusted in (True, False) if pool.label_counts is not None else (False,):
         settings += [Setting("adamw", rate, 1e-4, adjusted) for rate in (0.0005, 0.002, 0.005)]
         settings += [Setting("adamw", 0.002, 1e-3, adjusted), Setting("sgd", 0.2, 2e-4, adjusted)]
+        if matrices_of(model):
+            settings += [Setting("muon", *each, adjusted) for each in ((0.001, 1e-4), (0.004, 1e-4), (0.004, 1e-3))]
         if task.build_optimizer is not None:
             settings.append(Setting("own", 1.0, 0.0, adjusted))
     return settings
 
 
-@dataclass
+@dataclass(eq=False)
 class _Entrant:
     trainer: PooledTrainer
     best: Attempt
+
+    @property
+    def is_muon(self) -> bool:
+        return self.best.setting.optimizer == "muon"
 
 
 @dataclass
@@ -167,7 +179,10 @@ class _Race:
             self._each(entrants, partial(self._train_until, steps=multiple * heat_steps))
             ranked = sorted(entrants, key=lambda entrant: -self.judge.merit(entrant.best))
             kinds = ([each for each in ranked if each.best.setting.adjusted == adjusted] for adjusted in (True, False))
-            entrants = [entrant for kind in kinds for entrant in kind[:survivors]]
+            # Muon starts more quickly than the others, which says little about where each ends.
+            families = ([each for each in ranked if each.is_muon == is_muon] for is_muon in (True, False))
+            chosen = {each for kind in kinds for each in kind[:survivors]}.union(*(each[:1] for each in families))
+            entrants = [each for each in ranked if each in chosen]
         self._each(entrants, self._finish)
 
     def _each(self, entrants: Sequence[_Entrant], job: Callable[[_Entrant], None]) -> None:
@@ -189,7 +204,8 @@ class _Race:
             before = copy.copy(entrant.best)
             self._train_until(entrant, trainer.steps * 3 // 2)
             flat_spans = 0 if self.judge.has_gained(entrant.best, before) else flat_spans + 1
-        self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
+        self._train_until(entrant, 2 * before.steps, anneal=True)
+        entrant.best.halfway = before.score
         self._score(entrant, trainer.model)
 
     def _train_until(self, entrant: _Entrant, steps: int, anneal: bool = False) -> None:

@@ -18,6 +18,8 @@ from skerry.data.skipping import Guarded, GuardedStream
 from skerry.formats.class_shares import FleetMix
 from skerry.learning.statistics.balance import balancing, pooled_mix
 from skerry.learning.statistics.scales import LEAST_BATCHES
+from skerry.learning.structure import tables_of
+from skerry.rehearsal.muon import Muon
 from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
@@ -87,7 +89,7 @@ def _indexable(data: Data) -> Data:
 
 @dataclass(frozen=True)
 class Setting:
-    optimizer: Literal["adamw", "sgd", "own"]
+    optimizer: Literal["adamw", "muon", "sgd", "own"]
     rate: float  # the task's own optimizer keeps its own rate and decay
     decay: float  # the share of each weight that a step at the full rate removes
     adjusted: bool  # whether each row's logits are shifted by its site's label mix, as the sites' own loss does
@@ -108,21 +110,22 @@ class PooledTrainer:
         self.model, self.average = copy.deepcopy(model), copy.deepcopy(model)
         self._places = shuffled(pool.places, batch_size, [seed])
         self._parameters = [parameter for parameter in self.model.parameters() if parameter.requires_grad]
-        self._optimizer = self._build_optimizer()
-        self._rates = [group["lr"] for group in self._optimizer.param_groups]
+        self._optimizers = self._build_optimizers()
+        self._rates = [(group, group["lr"]) for each in self._optimizers for group in each.param_groups]
 
     def step(self, fade: float = 1.0) -> None:
         self.steps += 1
-        for group, rate in zip(self._optimizer.param_groups, self._rates, strict=True):
+        for group, rate in self._rates:
             group["lr"] = rate * min(fade, self.steps / WARM_UP_STEPS)
         batch, sites = self._pool.take(*next(self._places))
         if batch is None:
             return
         torch.autograd.backward(self._loss(for_model(batch, self.model), sites))
         if nn.utils.clip_grad_norm_(self._parameters, CLIP).isfinite():
-            self._optimizer.step()
+            for optimizer in self._optimizers:
+                optimizer.step()
             constrain(self.model)
-        self._optimizer.zero_grad()
+        self.model.zero_grad()
         if self.steps % AVERAGE_EVERY == 0:
             self._update_average(min(1.0, 6 * AVERAGE_EVERY / self.steps))
 
@@ -148,14 +151,28 @@ class PooledTrainer:
             balanced = None  # that has taken out the fleet's mix too
         return objective.of_outputs(output, labels, balanced)
 
-    def _build_optimizer(self) -> torch.optim.Optimizer:
-        rate, decay = self.setting.rate, self.setting.decay
-        if self.setting.optimizer == "adamw":
-            return torch.optim.AdamW(self._parameters, rate, (0.9, 0.99), weight_decay=decay / rate, fused=True)
-        if self.setting.optimizer == "sgd":
-            return torch.optim.SGD(self._parameters, rate, 0.9, weight_decay=0.1 * decay / rate, nesterov=True)
-        assert self._task.build_optimizer is not None
-        return self._task.build_optimizer(self._parameters)
+    def _build_optimizers(self) -> list[torch.optim.Optimizer]:
+        """Beside Muon, AdamW takes the vectors and the embeddings."""
+        kind, rate, decay = self.setting.optimizer, self.setting.rate, self.setting.decay
+        if kind == "own":
+            assert self._task.build_optimizer is not None
+            return [self._task.build_optimizer(self._parameters)]
+        if kind == "sgd":
+            return [torch.optim.SGD(self._parameters, rate, 0.9, weight_decay=0.1 * decay / rate, nesterov=True)]
+        matrices, optimizers = matrices_of(self.model) if kind == "muon" else [], list[torch.optim.Optimizer]()
+        if matrices:
+            is_quick = matrices[0].is_cuda or _has_fast_bfloat16()
+            optimizers.append(Muon(matrices, rate, decay / rate, torch.bfloat16 if is_quick else torch.float32))
+        if others := [each for each in self._parameters if not any(each is matrix for matrix in matrices)]:
+            optimizers.append(torch.optim.AdamW(others, rate, (0.9, 0.99), weight_decay=decay / rate, fused=True))
+        return optimizers
+
+
+def matrices_of(model: nn.Module) -> list[Tensor]:
+    """The trained weights that Muon takes."""
+    tables = {id(table.weight) for table in tables_of(model)}
+    trained = (each for each in model.parameters() if each.requires_grad and id(each) not in tables)
+    return [each for each in trained if each.is_floating_point() and each.squeeze().ndim > 1]
 
 
 def _tensors(model: nn.Module) -> list[Tensor]:

@@ -3,7 +3,7 @@
 import copy
 from collections import UserDict
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from numbers import Real
 from typing import Any, ClassVar, NamedTuple
 
@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from skerry.data.nested import leaves
 from skerry.errors import BadInput
 from skerry.formats.lineage import Predicts
+from skerry.formats.roles import Weights
 
 
 @dataclass(frozen=True)
@@ -91,18 +92,23 @@ class Contract:
         predicts: `Classes()`, `Flags()`, `Quantities()` or `Other()`.
         split: from a batch to `(inputs, targets)`. The inputs are a tensor, a tuple of arguments or a dict of keywords.
         outputs: from what the model returns to the logits or quantities.
+        weights: from patterns of parameters' names, in which * stands for any text, to their `Weights`.
     """
 
     predicts: Classes | Flags | Quantities | Other | None = None
     _: KW_ONLY
     split: Callable[[Any], tuple[Any, Tensor] | None] = targets_last
     outputs: Callable[[Any], Tensor] | None = None
+    weights: Mapping[str, Weights] = field(default_factory=dict, hash=False)
 
     def __post_init__(self) -> None:
         if not isinstance(self.predicts, _Predictions | None):
             raise TypeError("predicts must be skerry.Classes(), Flags(), Quantities() or Other(), with the parentheses")
         if not (callable(self.split) and (self.outputs is None or callable(self.outputs))):
             raise TypeError("split and outputs must be functions, such as split=lambda batch: (batch[0], batch[1])")
+        pairs = self.weights.items() if isinstance(self.weights, Mapping) else [(None, None)]
+        if not all(isinstance(pattern, str) and isinstance(each, Weights) for pattern, each in pairs):
+            raise TypeError('weights must be a dict, such as weights={"*.frequency": skerry.Weights(rate=0.3)}')
 
     @property
     def has_split(self) -> bool:

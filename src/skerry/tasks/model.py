@@ -42,6 +42,7 @@ from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.tasks.undo import modes_kept, random_state_kept
+from skerry.tasks.weights import check_patterns
 from skerry.tensors.scales import Scales, fold, unfold
 from skerry.tensors.state import State, state_digest
 
@@ -66,6 +67,7 @@ def initial_model(
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
     twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
+    check_patterns(task.contract, model, task.name)
     _settle_kind(task, twin, reversed(sources))
     if parent:
         _check_contract_goes_on(task, parent)

@@ -14,6 +14,7 @@ from skerry.verify.wording import (
     UNCHECKED,
     budget_would_help,
     describe_fallback,
+    describe_idle,
     describe_parent,
     describe_withheld,
     doubts,
@@ -72,6 +73,8 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
     if manifest.cut_short:
         yield f"Aligning was cut short: {manifest.cut_short}."
+    if manifest.is_idle:
+        yield f"Problem: {describe_idle(is_over=True)}."
     yield from notes_on_keeping(manifest)
     if budget_would_help(manifest.is_falling, manifest.cut_short, manifest.withheld):
         yield "The loss was still falling when aligning ended, so a larger budget would help."

@@ -47,6 +47,14 @@ def _beside(metric: Metric, others: dict[str, float | None], scores: WithheldSco
     return ", ".join(f"{metric.format(value)} for {name}" for name, value in values.items() if value is not None)
 
 
+def describe_idle(*, is_over: bool) -> str:
+    return (
+        f"the passes {'learned nothing' if is_over else 'have learned nothing so far'}: the targets do not rise with"
+        " the model's outputs. Check that the labels belong to the rows, and that `skerry baseline` learns them."
+        " If it does, state a role or a rate for the model's unusual weights (docs/architectures.md)"
+    )
+
+
 def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldScores | None) -> bool:
     """Not for a model that is already within the promised 2 points of a perfect score."""
     has_room = not (scores and scores.metric in IN_POINTS and (scores.final or 0) > 98)

@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
+from itertools import accumulate
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.formats.roles import Weights
 from skerry.formats.whole import WholeSettings
 from skerry.tensors.addends import Values
 from skerry.tensors.masks import Flags, masks_in, unmasked
@@ -17,9 +19,13 @@ Kind = Literal["matrix", "table", "vectors", "statistics"]
 Arrays = Mapping[str, NDArray[Any]]
 
 VECTOR_COLUMNS, VECTOR_ROWS = 32, 2048  # vectors lie end to end in such a block, and each begins a row
-LEAST_MATRIX_SPREAD = 0.3  # against one over the root of its inputs
-SMALL_SHARE, END_FINENESS = 0.02, 3  # a first or last layer with under this share of the weights is rounded finely
-VECTOR_FINENESS = 8
+FLOOR = 0.55  # over the root of a matrix's inputs. That is just under the spread that PyTorch starts a layer with
+LARGE_SHARE = 1 / 6  # a matrix with a spread far over 1 steps by this share of the usual length, as a vector would
+# A matrix with under the first share of the weights has few directions to send, and costs little to round finely. The
+# first and last layer are, and so are the smallest ones, up to the second share in all.
+SMALL_SHARE, FINE_SHARE = 0.02, 0.04
+FINENESS, VECTOR_FINENESS = 3, 8
+FINE_COST = 6  # how many times the usual bytes a fine gradient takes
 
 
 class Piece(NamedTuple):
@@ -36,8 +42,11 @@ class Block:
     pieces: tuple[Piece, ...]
     base: Values  # what every site holds before the turns, with 0 wherever it is fixed
     fixed: Flags | None  # masks and padding, which never move
-    units: Values  # a column with each row's usual size, against which steps are measured
+    units: Values  # a column with each row's usual size, times any stated rate. Steps are measured against it
     fineness: int  # how many times as finely it is rounded as a large matrix
+    floor: float = 0.0  # a matrix with a smaller unit steps as if it had this one: see `learning.floors`
+    fading: float = 1.0  # its share of the weight decay, which short steps could not make up for
+    is_end: bool = False  # it is of a small first or last layer
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -46,6 +55,15 @@ class Block:
     @property
     def size(self) -> int:
         return self.base.size
+
+    @property
+    def load(self) -> int:
+        """How many weights of a large matrix would make as long a gradient."""
+        return self.size * _cost(self.fineness)
+
+    def unit(self, floor_share: float = 1.0) -> float:
+        """Of a matrix or a table."""
+        return max(float(self.units[0, 0]), floor_share * self.floor)
 
     @property
     def is_packed(self) -> bool:
@@ -72,44 +90,70 @@ class Block:
 
 
 def cut(
-    base: Arrays, settings: WholeSettings, tables: Collection[str] = (), statistics: Collection[str] = ()
+    base: Arrays,
+    settings: WholeSettings,
+    tables: Collection[str] = (),
+    statistics: Collection[str] = (),
+    stated: Mapping[str, Weights] | None = None,
 ) -> list[Block]:
     """`base` has the tensors that move, in the model's order. `tables` are embeddings, and `statistics` BatchNorm's.
 
-    A convolution is a matrix with a row for each output. The cut depends on names and shapes alone.
+    The cut depends on names, shapes and roles alone.
     """
-    shapes = {name: as_matrix(values.shape) for name, values in base.items() if values.size}
+    facts = {name: (stated or {}).get(name, Weights()) for name, values in base.items() if values.size}
+    shapes = {name: as_matrix(base[name].shape, settings, each.role) for name, each in facts.items()}
     masks = {name: mask for name in shapes if (mask := masks_in(base[name])) is not None}
     free = {name: ~masks[name] if name in masks else np.broadcast_to(True, base[name].shape) for name in shapes}
     spreads = {name: spread(unmasked(base[name], masks.get(name)).astype(np.float32, copy=False)) for name in shapes}
     matrices = [name for name, shape in shapes.items() if min(shape) > 1 and name not in statistics]
-    small = SMALL_SHARE * sum(map(math.prod, shapes.values()))
+    weights = sum(map(math.prod, shapes.values()))
+    small = {name: base[name].size for name in matrices if base[name].size < SMALL_SHARE * weights}
+    ends = small.keys() & {*matrices[:1], *matrices[-1:]}
+    fine = ends if settings.side else ends | _smallest(small, FINE_SHARE * weights)
     blocks: list[Block] = []
 
-    def add(kind: Kind, pieces: list[Piece], sizes: list[float], columns: int, fineness: int) -> None:
+    def add(kind: Kind, pieces: list[Piece], sizes: list[float], columns: int, fineness: int, **step: Any) -> None:
         shape, column = (len(sizes), columns), np.array(sizes, np.float32)[:, None]
         fixed = _taken(pieces, shape, free) == 0
         values = np.where(fixed, np.float32(0), _taken(pieces, shape, base))
         marked = fixed if fixed.any() else None
-        blocks.append(Block(len(blocks), kind, tuple(pieces), values, marked, column, fineness))
+        blocks.append(Block(len(blocks), kind, tuple(pieces), values, marked, column, fineness, **step))
 
-    for name in matrices:
-        shape, usual = shapes[name], _usual(unmasked(base[name], masks.get(name)))
-        size = max(min(spreads[name], usual), LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
-        fineness = END_FINENESS if name in (matrices[0], matrices[-1]) and math.prod(shape) < small else 1
-        for there in places(shape, settings):
-            rows, columns = (each.stop - each.start for each in there)
-            piece = Piece(name, shape, there, slice(0, rows * columns))
-            add("table" if name in tables else "matrix", [piece], [size] * rows, columns, fineness)
     kind: Kind
+    for name in matrices:
+        (role, rate), shape = astuple(facts[name]), shapes[name]
+        kind = "table" if (role == "table" if role and not settings.side else name in tables) else "matrix"
+        size = min(spreads[name], _usual(unmasked(base[name], masks.get(name))))
+        size = size if kind == "table" else min(size, max(1.0, LARGE_SHARE * size))
+        fineness = FINENESS if name in fine else 1
+        step = {"floor": rate * FLOOR / math.sqrt(shape[1]), "fading": min(1.0, rate) ** 2, "is_end": name in ends}
+        for there in places(shape, settings, 1 if settings.side else _cost(fineness)):
+            rows, columns = (each.stop - each.start for each in there)
+            add(
+                kind,
+                [Piece(name, shape, there, slice(0, rows * columns))],
+                [rate * size] * rows,
+                columns,
+                fineness,
+                **step,
+            )
     for kind in ("vectors", "statistics"):
         names = [name for name in shapes if name not in matrices and (name in statistics) == (kind == "statistics")]
         for pieces in _packed({name: base[name].size for name in names}):
-            sizes = [
-                max(1.0, spreads[name]) for name, *_, at in pieces for _ in range(at.start, at.stop, VECTOR_COLUMNS)
-            ]
+            rows_of = (name for name, *_, at in pieces for _ in range(at.start, at.stop, VECTOR_COLUMNS))
+            sizes = [facts[name].rate * max(1.0, spreads[name]) for name in rows_of]
             add(kind, pieces, sizes, VECTOR_COLUMNS, VECTOR_FINENESS)
     return blocks
+
+
+def _smallest(sizes: Mapping[str, int], room: float) -> set[str]:
+    """As many as fit."""
+    names = sorted(sizes, key=sizes.__getitem__)
+    return {name for name, total in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True) if total <= room}
+
+
+def _cost(fineness: int) -> int:
+    return FINE_COST if fineness > 1 else 1
 
 
 def spread(values: Values) -> float:

@@ -6,37 +6,42 @@ whole if one owner can take it, and is otherwise cut into the fewest pieces that
 
 import itertools
 import math
+import operator
 from collections.abc import Iterable
 
+from skerry.formats.roles import Role
 from skerry.formats.whole import WholeSettings
 
 # Shaping a change takes the cube of a block's width in time. A long and thin block gains little from its length.
 LONGEST_SIDE, SHORT_SIDE, MOST_ASPECT = 4096, 512, 4
 
 
-def as_matrix(shape: tuple[int, ...]) -> tuple[int, int]:
-    """With a row for each place on its first axis, as a convolution has one for each output."""
-    rows = next((side for side in shape if side > 1), 1)
-    return rows, math.prod(shape) // rows
+def as_matrix(shape: tuple[int, ...], settings: WholeSettings, role: Role | None = None) -> tuple[int, int]:
+    """The first axes make its rows, and the others its columns. Without a role, it is as square as it can be."""
+    size, sides = math.prod(shape), [side for side in shape if side > 1] or [1]
+    splits = [(rows, size // rows) for rows in itertools.accumulate(sides[:-1] or sides, operator.mul)]
+    if settings.side or role in ("matrix", "table"):
+        return splits[0]
+    return (size, 1) if role == "values" else splits[-1] if role == "stack" else max(splits, key=min)
 
 
-def places(matrix: tuple[int, int], settings: WholeSettings) -> list[tuple[slice, slice]]:
-    """The rows and columns of each block."""
+def places(matrix: tuple[int, int], settings: WholeSettings, cost: int = 1) -> list[tuple[slice, slice]]:
+    """The rows and columns of each block. A weight's gradient takes `cost` times the usual bytes."""
     longest = settings.side or min(LONGEST_SIDE, max(SHORT_SIDE, MOST_ASPECT * min(matrix)))
     counts = [math.ceil(length / longest) for length in matrix]
-    while math.prod(sides := _sides(matrix, counts)) > settings.block_values:
+    while math.prod(sides := _sides(matrix, counts)) > max(1, settings.block_values // cost):
         counts[sides.index(max(sides))] += 1
     return list(itertools.product(even_parts(matrix[0], counts[0]), even_parts(matrix[1], counts[1])))
 
 
 def block_shapes(shape: tuple[int, ...], settings: WholeSettings) -> list[tuple[int, int]]:
     """None for a vector, since those are packed together."""
-    found = places(matrix, settings) if min(matrix := as_matrix(shape)) > 1 else []
+    found = places(matrix, settings) if min(matrix := as_matrix(shape, settings)) > 1 else []
     return [(rows.stop - rows.start, columns.stop - columns.start) for rows, columns in found]
 
 
 def runs(sizes: Iterable[int], settings: WholeSettings) -> list[list[int]]:
-    """Blocks of these sizes, grouped in their order into the parts that have one owner each."""
+    """Blocks of these loads, grouped in their order into the parts that have one owner each."""
     found: list[list[int]] = []
     for size in sizes:
         if not found or sum(found[-1]) + size > settings.block_values:

@@ -11,7 +11,6 @@ from skerry.whole.blocks import Block, spread
 from skerry.whole.factors import Factors
 from skerry.whole.rounding import Rounded
 
-FINE_RANKS = 2  # a finely rounded matrix gets this many times its fineness as many directions
 MOST_LEFT_OUT = 4.0  # against the newest gradient, so that one wild gradient does not fill all later messages
 COARSER, MOST_COARSER = 1.25, 64.0  # of a message that was too long
 
@@ -65,7 +64,7 @@ def read(block: Block, message: bytes) -> Values:
 
 def _rank(block: Block, settings: CodingSettings) -> int:
     rank = settings.up_bits * block.size / sum(block.shape) / settings.factor_bits
-    return math.ceil(rank * (FINE_RANKS * block.fineness if block.fineness > 1 else 1) - 0.3)
+    return math.ceil(rank * (block.load // block.size) - 0.3)
 
 
 def _label(block: Block) -> bytes:

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from skerry.formats.layout import Layout
+from skerry.formats.roles import Weights
 from skerry.formats.whole import WholeSettings
 from skerry.tensors.addends import Values
 from skerry.whole.blocks import Block, cut
@@ -17,6 +18,7 @@ class Kinds(Struct, frozen=True):
     tables: frozenset[str]  # embeddings
     means: frozenset[str]  # of BatchNorm
     variances: frozenset[str]
+    stated: dict[str, Weights] = {}  # by the task, or by the kind of layer
 
     def base(self, layout: Layout, read: Callable[[str], Values]) -> dict[str, Values]:
         """The tensors that move, with variances as their logarithms."""
@@ -25,7 +27,7 @@ class Kinds(Struct, frozen=True):
         return {name: _logarithm(read(name)) if name in self.variances else read(name) for name in names}
 
     def cut(self, base: dict[str, Values], settings: WholeSettings) -> list[Block]:
-        return cut(base, settings, self.tables, self.means | self.variances)
+        return cut(base, settings, self.tables, self.means | self.variances, self.stated)
 
 
 def _logarithm(variances: Values) -> Values:

@@ -29,6 +29,10 @@ class Part:
     def size(self) -> int:
         return sum(block.size for block in self.blocks)
 
+    @property
+    def load(self) -> int:
+        return sum(block.load for block in self.blocks)
+
     def split(self, message: bytes) -> list[bytes]:
         messages = _decoded(message, list[bytes]) if message else [b""] * len(self.blocks)
         if len(messages) != len(self.blocks):
@@ -55,7 +59,7 @@ class Part:
 
 def parts_of(blocks: Sequence[Block], settings: WholeSettings) -> Iterator[Part]:
     left = iter(blocks)
-    for number, run in enumerate(runs((block.size for block in blocks), settings)):
+    for number, run in enumerate(runs((block.size if settings.side else block.load for block in blocks), settings)):
         yield Part(number, list(islice(left, len(run))), settings)
 
 

@@ -16,6 +16,7 @@ from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
 from skerry.whole.harm import Harm
+from skerry.whole.learning import Learning
 from skerry.whole.losses import Loss as Loss
 from skerry.whole.losses import Losses, each_bounded
 from skerry.whole.pace import EARLY, Attempt, are_unlike, decay_for
@@ -28,6 +29,7 @@ LEAST_EVENNESS = 0.6
 MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8 points at 0.25
 MEMORY = 0.04  # the share of all visits over which losses are averaged
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: the latest that rows known by heart, and any harm, bring a retreat
+NOTICED, GIVEN_UP = 0.08, 0.2  # of the progress: an attempt that has learned nothing for so long is reported, and ended
 BY_HEART = 3.0  # the withheld loss over the trained one, at which few rows are replacing what a parent knew
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
 
@@ -46,6 +48,7 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     visit: int = 0  # whose view that was, as its steering counted
     drawn: tuple[Loss, Loss] | None = None  # of the view and the average, on the same rows drawn by their `worths`
     returned: float = 0.0  # how far the mean loss was above the average's after an absence, until that is made up for
+    floor: float | None = None  # the share of their floors that small matrices can bear, if it has measured that
 
 
 class Steering(Struct, frozen=True, array_like=True):
@@ -74,6 +77,9 @@ class Steering(Struct, frozen=True, array_like=True):
     seen: bytes = b""  # each site's last visit, in two bytes, while a retreat may come
     away: int = 0  # the most visits that lay between two of any site's, less those that have followed since
     furthest: float = 0.0  # progress. Only the rate goes back with the schedule
+    floor: float | None = None  # the highest that a cell's median member has measured
+    learning: Learning = Learning()  # in this attempt
+    is_idle: bool = False  # the passes have learned nothing, although they have had time to
 
     @property
     def sites(self) -> int:
@@ -114,10 +120,12 @@ def steer(
         early |= sum(1 << member for member, each in readings.items() if each.withheld.rows)
     typical = {member: each for member, each in readings.items() if early >> member & 1 or not early}
     leanings = [min(1.0, max(-1.0, each.leaning)) for each in readings.values() if each.leaning is not None]
+    floors = [each.floor for each in readings.values() if each.floor is not None and 0 < each.floor <= 1]
     now = replace(
         _surveyed(last, readings),
         visits=last.visits + 1,
         early=_bitmap(early),
+        floor=max(last.floor or 0.0, median_low(floors)) if floors else last.floor,
         leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
         gain=last.gain.plus(kept, each_bounded({at: (each.withheld, each.average) for at, each in readings.items()})),
         overfit=last.overfit.plus(kept, {member: (each.withheld, each.trained) for member, each in typical.items()}),
@@ -126,7 +134,7 @@ def steer(
     adjusts = adjusts and (last.adjusts or now.leaning > MOST_LEANING)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
     shares = _shares(now, readings)
-    now = _tried(settings.pace, _attended(now, [*readings, *found], progress), readings, shares, progress)
+    now = _tried(settings.pace, _attended(now, [*readings, *found], progress), readings, shares, progress, kept)
     now = replace(now, furthest=progress, attempt=replace(now.attempt, start=min(now.attempt.start, scheduled)))
     fresh = (now.sites - last.sites) / max(1, now.sites)
     evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
@@ -136,7 +144,7 @@ def steer(
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=pace._replace(rate=evenness * pace.rate),
+        pace=pace._replace(rate=evenness * pace.rate, floor=now.floor or 1.0),
         evenness=evenness,
         is_unlike=is_unlike,
         adjusts=adjusts,
@@ -148,9 +156,14 @@ def steer(
 
 
 def _tried(
-    settings: PaceSettings, now: Steering, readings: Mapping[int, Reading], shares: Mapping[int, float], progress: float
+    settings: PaceSettings,
+    now: Steering,
+    readings: Mapping[int, Reading],
+    shares: Mapping[int, float],
+    progress: float,
+    kept: float,
 ) -> Steering:
-    """An attempt fails if its loss is far above the average's on the same rows.
+    """An attempt fails if its loss is far above the average's on the same rows, or if it learns nothing at all.
 
     The first from a parent also fails if it soon knows its rows by heart, since a new class makes any model beat that.
     """
@@ -162,9 +175,12 @@ def _tried(
     if settings.has_parent and not attempt.number and progress < TRIAL:
         pairs = {member: (each.withheld, each.trained) for member, each in fresh.items()}
         by_heart = now.by_heart.plus(pairs, shares, BY_HEART - 1)
-    if worse.is_clear(now.sites) or by_heart.is_clear(now.sites):
-        attempt, worse, by_heart = Attempt(attempt.number + 1, progress), Harm(), Harm()
-    return replace(now, attempt=attempt, worse=worse, by_heart=by_heart)
+    learning = now.learning.plus(kept, (each.fit for each in fresh.values() if each.fit))
+    is_idle = learning.is_nothing and progress >= NOTICED if learning.is_known else now.is_idle
+    is_futile = is_idle and learning.is_known and attempt.start + GIVEN_UP <= progress <= LAST_RETREAT
+    if worse.is_clear(now.sites) or by_heart.is_clear(now.sites) or is_futile:
+        attempt, worse, by_heart, learning = Attempt(attempt.number + 1, progress), Harm(), Harm(), Learning()
+    return replace(now, attempt=attempt, worse=worse, by_heart=by_heart, learning=learning, is_idle=is_idle)
 
 
 def _attended(now: Steering, members: list[int], progress: float) -> Steering:

@@ -5,7 +5,7 @@ A rule keeps all that it remembers in `state`, as matrices. They are rounded bet
 
 import math
 from abc import ABC, abstractmethod
-from typing import ClassVar, NamedTuple
+from typing import Any, ClassVar, NamedTuple, TypeVar, cast
 
 import numpy as np
 
@@ -13,6 +13,8 @@ from skerry.formats.whole import StepSettings
 from skerry.tensors.addends import Values
 from skerry.tensors.masks import Flags
 from skerry.whole.blocks import Block, spread
+
+Matrix = TypeVar("Matrix")
 
 TINY = 1e-30
 NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
@@ -25,6 +27,7 @@ class Pace(NamedTuple):
     rate: float  # the share of the settings' rates
     decay: float = 0.0  # the share of each matrix that this step removes
     retreats: bool = False  # to the base, in place of a step
+    floor: float = 1.0  # the share of its floor that a small matrix steps by
 
 
 class Rule(ABC):
@@ -71,9 +74,9 @@ class Muon(Rule):
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
         step, settings, (outputs, inputs) = self._direction(total), self.settings, self.block.pieces[0].shape
         aspect = min(max(inputs / outputs, 1 / settings.most_aspect), settings.most_aspect)
-        rate = settings.rate * (settings.end_share if self.block.fineness > 1 else aspect)
-        weights *= 1 - pace.decay
-        self.stride = pace.rate * rate * float(self.block.units[0, 0])
+        rate = settings.rate * (settings.end_share if self.block.is_end else aspect)
+        weights *= 1 - self.block.fading * pace.decay
+        self.stride = pace.rate * rate * self.block.unit(pace.floor)
         weights -= step * (self.stride / (spread(step) + TINY))
 
     @property
@@ -102,9 +105,9 @@ class RowAdam(Rule):
         sizes = np.sqrt(np.where(before > TINY, before + (1 - self.settings.memory) * (now - before), now))
         self.state["sizes"][live] = sizes
         step = self._with_momentum(total, live) / (sizes + TINY)
-        self.stride = pace.rate * self.settings.table_rate * float(self.block.units[0, 0])
+        self.stride = pace.rate * self.settings.table_rate * self.block.unit()
         step *= self.stride / math.sqrt(1 - self.settings.momentum)
-        weights[live] = (1 - pace.decay) * weights[live] - step
+        weights[live] = (1 - self.block.fading * pace.decay) * weights[live] - step
 
 
 class Adam(Rule):
@@ -135,11 +138,17 @@ def rule_for(block: Block, settings: StepSettings) -> Rule:
 
 
 def orthogonal(matrix: Values) -> Values:
-    """Nearly, by five steps of Newton and Schulz."""
-    is_tall, (a, b, c) = matrix.shape[0] > matrix.shape[1], NEWTON_SCHULZ
+    """Nearly."""
     x = matrix / (float(np.abs(matrix).max()) + TINY)
-    x = (x.T if is_tall else x) / (spread(x) * math.sqrt(x.size) + TINY)
+    return newton_schulz(x / (spread(x) * math.sqrt(x.size) + TINY))
+
+
+def newton_schulz(matrix: Matrix) -> Matrix:
+    """Takes the singular values of an array or a tensor, which must be at most 1, to about 1."""
+    x: Any = matrix
+    is_tall, (a, b, c) = x.shape[0] > x.shape[1], NEWTON_SCHULZ
+    x = x.T if is_tall else x
     for _ in range(5):
         gram = x @ x.T
         x = a * x + (b * gram + c * (gram @ gram.T)) @ x
-    return x.T if is_tall else x
+    return cast(Matrix, x.T if is_tall else x)

@@ -33,12 +33,14 @@ class Member:
         self._cells, self._is_redrawn, self._drawn = cells, False, (Loss(), Loss())
         self._visit = self._compared_at = self._made_up_at = 0
         self._returned = 0.0
+        self._floor, self._wants_floor = replica.floor_share(source.some_rows), False
 
     def reading(self) -> Reading:
         evidence, average = self._source.shift.evidence(self._rows), self._average
         losses = self._trained, self._withheld, average
         compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
-        return Reading(self._rows, evidence, self._source.classes, *losses, self._fit, self._leaning, *compared)
+        known = self._rows, evidence, self._source.classes
+        return Reading(*known, *losses, self._fit, self._leaning, *compared, floor=self._floor)
 
     def send(
         self,
@@ -56,6 +58,7 @@ class Member:
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
         self._trained = self._withheld = Loss()
         self._visit, self._is_redrawn, self._drawn = steering.visits, steering.is_redrawn, (Loss(), Loss())
+        self._wants_floor = steering.pace.floor < 1
         self._compared_at = self._compared_at or steering.visits - steering.away
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
@@ -84,6 +87,8 @@ class Member:
         self._withheld = _finite(self._source.steering_loss())
         self._drawn = _finite(self._source.drawn_loss()) if self._is_redrawn else Loss(), Loss()
         self._fit = self._source.fit(self._least_rows)
+        if self._wants_floor:
+            self._floor = self._replica.floor_share(self._source.some_rows)
         if not self.wants_average:
             self._compare()
 

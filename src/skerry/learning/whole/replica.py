@@ -1,7 +1,8 @@
 """A member's copy of the model, held at the snapshots, and its gradients as blocks."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any
 
 import numpy as np
 import torch
@@ -9,12 +10,15 @@ from torch import Tensor, nn
 
 from skerry.formats.whole import WholeSettings
 from skerry.learning.align.shared import size_of
+from skerry.learning.floors import Lifted, bearable_share
 from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.spectral_norms import SpectralNorms
 from skerry.learning.whole.norms import Norms
+from skerry.tasks.contract import PLAIN, Contract
 from skerry.tasks.model import layout_of, tensors_of, to_numpy
 from skerry.tasks.projection import constrain
+from skerry.tasks.weights import stated_weights
 from skerry.tensors.addends import Values
 from skerry.tensors.state import State
 from skerry.whole.blocks import Block
@@ -35,13 +39,16 @@ class Replica:
         settings: WholeSettings,
         teachers: Mapping[str, str] | None = None,
         resting: RestingInPasses | None = None,
+        contract: Contract = PLAIN,
     ) -> None:
-        self.model, self._resting = model, resting
+        self.model, self._resting, self._contract = model, resting, contract
         self.norms = Norms(model, resting.trained) if resting else Norms(model)
         self._tensors = tensors = tensors_of(model) | model.state_dict(keep_vars=True)
         embeddings = [each.weight for each in model.modules() if isinstance(each, nn.Embedding | nn.EmbeddingBag)]
         tables = (name for name, tensor in tensors.items() if any(tensor is each for each in embeddings))
-        self.kinds = Kinds(frozenset(tables), frozenset(self.norms.means), frozenset(self.norms.variances))
+        facts = stated_weights(contract, model)
+        stated = {name: facts[tensor] for name, tensor in tensors.items() if tensor in facts}
+        self.kinds = Kinds(frozenset(tables), frozenset(self.norms.means), frozenset(self.norms.variances), stated)
         self._arrays = self.kinds.base(layout_of(model), lambda name: _array(tensors[name]).copy())
         self.blocks = self.kinds.cut(self._arrays, settings)
         self._teachers, self._spectral = teachers or {}, SpectralNorms(model)
@@ -69,6 +76,12 @@ class Replica:
         for copy, original in self._teachers.items():
             self._tensors[copy].data.copy_(self._tensors[original].data)
         torch.clear_autocast_cache()
+
+    def floor_share(self, draw: Callable[[], Any]) -> float | None:
+        """That the model can bear at its present weights, on the batch that `draw` gives."""
+        matrices = {each.pieces[0].name: each for each in self.blocks if each.kind == "matrix"}
+        sizes = (Lifted(self._tensors[name], each.unit(0.0), each.floor) for name, each in matrices.items())
+        return bearable_share(self.model, [each for each in sizes if each.size < each.floor], self._contract, draw)
 
     def moved(self) -> State:
         """The tensors that `load` writes, as the model holds them."""

@@ -12,7 +12,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.data.batches import row_count
+from skerry.data.batches import for_model, row_count
 from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
 from skerry.data.sifting import Drawn, numbered
@@ -26,6 +26,7 @@ from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
 
+TRIED_ROWS = 64  # on which a step is tried
 COMPARED_ROWS = 128  # drawn by their worths, on which a view is set beside the average
 
 
@@ -137,6 +138,14 @@ class TaskSource:
         seed = self._visit, self._site
         found = task_fit(self._gradients, self._model, least_rows, seed, self._batch_rows, self._chances)
         return found and replace(found, visit=self._visit)
+
+    def some_rows(self) -> Any:
+        """A batch for the model, of the same rows each time."""
+        gradients = self._gradients
+        drawn = gradients.sampled_draws() or draws(
+            gradients.training_rows, gradients.batching(TRIED_ROWS)[1], [0], None
+        )
+        return for_model(gradients.usable(next(drawn)[0]), self._model)
 
     def _counted(self) -> dict[int, int]:
         """The rows that train, if all classes are to count alike. A task's own loss may see to that already."""

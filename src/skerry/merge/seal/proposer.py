@@ -154,7 +154,8 @@ class Proposer:
         return replace(seal, refused=rivals[0] if is_kept else None, is_unjudged=is_unjudged)
 
     def _seal(self, found: Findings, outcome: Outcome, trouble: str | None) -> Seal:
-        return found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
+        seal = found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
+        return replace(seal, is_idle=outcome.is_idle)
 
     def _findings(self, candidate: Candidate | None, assessment: Assessment) -> Findings:
         return Findings(self._context, self._records, candidate, assessment)

@@ -152,6 +152,7 @@ class Visits:
             progress=course.progress,
             left_s=left * course.visit_s,
             retreats=told.retreats,
+            is_idle=told.is_idle,
         )
 
     @property

@@ -17,7 +17,7 @@ from skerry.tasks.projection import bounded_in_raw_units
 from skerry.tensors import correction
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import unmoved_in
-from skerry.trainer.initial import initial_weights
+from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from skerry.whole.parts import joined, parts_of
 
@@ -36,7 +36,8 @@ class Visitor:
         load_state(model, average)
         teachers = teachers_of(plan.layout, average, initial := initial_weights(bundle))
         resting = RestingInPasses(model, average, initial, unmoved_in(bundle))
-        self._replica = Replica(model, settings, teachers, resting)
+        task = gradients.task if gradients else site_task(bundle)
+        self._replica = Replica(model, settings, teachers, resting, task.contract)
         self._member: Member | None = None
         if gradients:
             source = TaskSource(gradients, model, bundle.index, training.metric)

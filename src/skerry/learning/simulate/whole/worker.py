@@ -44,7 +44,7 @@ class Worker:
         load_tensors(model, base)
         keep_parent(setup, model)
         resting = RestingInPasses(model, state_of(model), state_of(setup.initial), unmoved)
-        self._replica = Replica(model, self._settings, resting=resting)
+        self._replica = Replica(model, self._settings, resting=resting, contract=setup.task.contract)
         self._blocks, self._members = self._replica.blocks, dict[int, Member]()
         batch_rows, least_rows = BATCH_ROWS[self._device.type], setup.training.least_rows
         for site in sites:
