@@ -38,6 +38,20 @@ that pass, with the same weights to the bit as without the check, and six that a
 
 A loop that adds up losses over several batches before one backward pass cannot be compared, and is told so.
 
+## A task's stream
+
+A task's `IterableDataset` had a second path through training, both kinds of passes and the seal: batches shuffled within 256 MB, a test of whether it
+begins alike, and a sample of trained rows in place of withheld ones. A log that was large, slow or could be read only once still fitted its last weather,
+with an R² of 83 for 100. The shuffling is kept in `experiments/structure/stream_order.py`.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every stream | Simplest, but it breaks small ones that worked |
+| Copy it to disk | Any size, but a stream has no identity to cache by, so every start and every `plan` would write all of it again |
+| Read it once into memory, up to 2 GB, and refuse the rest | Chosen. That was already the limit for shuffling it whole |
+
+A task with a `collate` is refused too, since one that takes differences between neighbouring rows would be wrong in silence once they are shuffled.
+
 ## What went wrong on the way
 
 - Counting the labelled rows by a trial of the loss called Lightning's `training_step` once more before training, which its module noticed. A stated loss is not tried.

@@ -5,7 +5,7 @@ import itertools
 import torch
 from torch import nn
 
-from skerry.trainer import stream_order
+from experiments.structure import stream_order
 
 BATCHES, ROWS, HELD = 1080, 32, 40  # as 6.7 GB to 256 MB
 

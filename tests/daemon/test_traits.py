@@ -6,8 +6,7 @@ from torch import nn
 from torch.utils.data import IterableDataset
 
 from skerry.daemon.traits import by_traits
-from skerry.data.batches import Rows
-from skerry.data.skipping import GuardedStream
+from skerry.data.batches import Rows, as_data
 from skerry.learning.traits import traits_of
 from skerry.tasks.loading import SiteInfo, load_task
 
@@ -77,7 +76,7 @@ def streamed(features, labels):
         def __iter__(self):
             return zip(features, labels, strict=True)
 
-    return GuardedStream(Log(), "site_data()", None, bool)
+    return as_data(Log(), "site_data()")
 
 
 @pytest.mark.parametrize(("idle_rows", "suspects"), [(600, set()), (1000, {"0"})])

@@ -137,7 +137,7 @@ def test_no_score_of_too_few_rows_is_given(tmp_path):
     assert outcome.kept == "tuned" and (outcome.rows, outcome.final, outcome.tuned) == (0, None, None)
 
 
-def test_a_stream_has_no_rows_to_judge_by(tmp_path):
+def test_a_stream_has_rows_to_judge_by(tmp_path):
     more = """
 class Stream(torch.utils.data.IterableDataset):
     def __len__(self): return 1000
@@ -145,7 +145,7 @@ class Stream(torch.utils.data.IterableDataset):
 def site_data(site): return Stream()
 """
     site = Site(tmp_path, more=more)
-    assert site.state is None and "no rows to judge by" in site.outcome.reason
+    assert site.state is not None
 
 
 def test_outputs_that_only_the_loss_understands_are_not_tuned(tmp_path):

@@ -9,7 +9,7 @@ import torch
 from torch import nn
 from torch.utils.data import Dataset
 
-from skerry.data.batches import Rows, as_data, in_order
+from skerry.data.batches import Rows, as_data
 from skerry.data.sifting import Drawn
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
@@ -59,10 +59,7 @@ def task_with(loss, metrics=None, **hooks):
 
 
 def gradients_of(task, data, model=None, site=0):
-    gradients = TaskGradients(task, model or linear(WEAK.weight.tolist()), data, SiteInfo(site, 4, "a", "", 0), 64)
-    for batch, _ in zip(in_order(data, 64), range(20 * gradients.is_stream), strict=False):
-        gradients.see(batch, 64)
-    return gradients
+    return TaskGradients(task, model or linear(WEAK.weight.tolist()), data, SiteInfo(site, 4, "a", "", 0), 64)
 
 
 def sums_of(task, data, site=0, metric=None, final=GOOD, average=WEAK):
@@ -87,7 +84,9 @@ def test_just_the_rows_that_break_a_batch_are_found(bad):
 def test_training_keeps_the_other_rows_of_a_streams_batch(loss):
     model, data = linear(WEAK.weight.tolist()), stream(rows(640, every=32))
     stepper = Stepper(model, Recipe(model, None, None, loss), data)
-    assert all(stepper.add(None, batch) for batch in in_order(data, 64)) and stepper.skipped.unnumbered == 20
+    assert (
+        all(stepper.add(some, data.take(some)) for some in torch.arange(640).split(64)) and stepper.skipped.count == 20
+    )
 
 
 @pytest.mark.parametrize("loss", [raising, undefined])
@@ -113,18 +112,18 @@ def test_whole_passes_get_gradients_and_steer_although_every_batch_has_a_bad_row
 
 
 @pytest.mark.parametrize("is_whole", [False, True])
-def test_a_batch_that_fails_does_not_rewind_a_stream_or_end_a_pass(is_whole):
+def test_a_batch_that_fails_does_not_end_a_pass(is_whole):
     def loss(model, batch):
         seen.extend(batch[0][:, 0].tolist())
         return raising(model, batch)
 
     seen, data = [], rows()
-    data.features[:, 0], data.features[128:192, 1] = torch.arange(4000) / 1000, CODE
+    data.features[:, 0], data.features[128:130, 1] = torch.arange(4000) / 1000, CODE
     gradients = gradients_of(task_with(loss), stream(data))
     source, aligner = TaskSource(gradients, gradients._model, 0, None), MagicMock(wanted_rows=64, round=0)
     for _ in range(10):
         if is_whole:
-            assert source.begin_pass(Steering(), 64) and source.backward().rows == 64
+            assert source.begin_pass(Steering(), 64) and source.backward().rows >= 62
         else:
             gradients.add_to(aligner)
     assert max(seen) > 0.7 and aligner.add_gradient.call_count == 10 * (not is_whole)

@@ -273,17 +273,6 @@ class rows(torch.utils.data.Dataset):
     assert unflatten(site.last().rest)["feed"]["updates"] == site.last().label.steps > 0
 
 
-def test_reading_a_stream_back_to_its_place_shows_signs_of_life(lone, monkeypatch):
-    site = lone(TASKS["shuffled stream"], steps=400)
-    with_stops(site, lambda: jobs.train(site.bundle, "cpu"), [])
-    monkeypatch.setattr("skerry.trainer.reporter.REPORT_EVERY_S", 0)
-    site.statuses.clear()
-    site.stop_at = STEPS + 1
-    with pytest.raises(Stopped):
-        jobs.train(site.bundle, "cpu")
-    assert sum(status.steps == STEPS for status in site.statuses) > 50
-
-
 def test_a_file_name_that_is_not_utf_8_stops_no_report(lone, monkeypatch):
     monkeypatch.setattr("skerry.data.agreement.notes", lambda: ["empty files: m\udcf8lle.csv"])
     site = lone(steps=400)

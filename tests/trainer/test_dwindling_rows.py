@@ -1,13 +1,11 @@
 """A trainer that loses most of its rows fails, so that the next one opens them anew and counts them."""
 
-import itertools
 from contextlib import suppress
 
 import pytest
 import torch
 
 import skerry
-from skerry.data.skipping import Guarded
 from skerry.errors import RunFailed
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
@@ -61,9 +59,8 @@ def lone(folder, monkeypatch, kind, fails, more=""):
     return site
 
 
-@pytest.mark.parametrize("kind", ["Indexed", "Stream"])
-def test_rows_that_become_unreadable_stop_counting(tmp_path, monkeypatch, kind):
-    site = lone(tmp_path, monkeypatch, kind, "is_late and index >= 200")
+def test_rows_that_become_unreadable_stop_counting(tmp_path, monkeypatch):
+    site = lone(tmp_path, monkeypatch, "Indexed", "is_late and index >= 200")
     with pytest.raises(RunFailed, match="most of its 1,000 rows"):
         jobs.train(site.bundle, "cpu")
     with pytest.raises(Stopped):
@@ -87,26 +84,25 @@ def test_rows_that_were_never_readable_or_are_few_stop_nothing(tmp_path, monkeyp
     assert site.last().label.steps > 250
 
 
-@pytest.mark.parametrize("kind", ["Indexed", "Stream"])
 @pytest.mark.parametrize(
-    ("fails", "weight"),
+    ("kind", "fails", "weight"),
     [
-        ("is_late and index >= 600", pytest.approx(600, abs=50)),
-        ("index >= 600", 600),
-        ("is_late and index >= 600 and next(outage, False)", 1000),
+        ("Indexed", "is_late and index >= 600", pytest.approx(600, abs=50)),
+        ("Indexed", "index >= 600", 600),
+        ("Indexed", "is_late and index >= 600 and next(outage, False)", 1000),
+        ("Stream", "index >= 600", 600),
+        ("Stream", "is_late", 1000),  # it has been read by then
     ],
 )
 def test_a_site_that_loses_under_half_of_its_rows_weighs_the_rest(tmp_path, monkeypatch, kind, fails, weight):
-    site = lone(tmp_path, monkeypatch, kind, fails, f"outage = iter([True] * {800 if kind == 'Indexed' else 2})")
+    site = lone(tmp_path, monkeypatch, kind, fails, "outage = iter([True] * 800)")
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert site.last().label.weight == weight
 
 
 def test_one_failed_read_of_a_stream_costs_no_weight(tmp_path, monkeypatch):
-    site = lone(
-        tmp_path, monkeypatch, "Stream", "is_late and index == 700 and next(once, False)", "once = iter([True])"
-    )
+    site = lone(tmp_path, monkeypatch, "Stream", "index == 700 and next(once, False)", "once = iter([True])")
     weights = set()
     monkeypatch.setattr(Intake, "recount", lambda _, rows: weights.add(rows))
     with pytest.raises(Stopped):
@@ -144,19 +140,6 @@ def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypa
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert site.last().label.weight == 12_000
-
-
-@pytest.mark.parametrize("is_slow", [True, False])
-def test_a_restart_does_not_count_a_whole_stream_again(tmp_path, monkeypatch, is_slow):
-    """A quick one is read once, to be shuffled."""
-    monkeypatch.setattr("skerry.trainer.stream_order.monotonic", itertools.count(0, 1e9 * is_slow).__next__)
-    stream = LONG.replace("2000", "20000").format(bad=20_000, target="X[index % 1000, :2]")
-    site, rows = lone(tmp_path, monkeypatch, "Long", "False", stream), []
-    monkeypatch.setattr(Guarded, "on_row", lambda: rows.append(None))
-    for site.stop_at in 5, 10:
-        rows.clear()
-        assert jobs.run_job("train", site.bundle) is None
-    assert site.last().label.weight == 20_000 and 0 < len(rows) - 20_000 * (not is_slow) < 20_000
 
 
 def test_a_loop_that_loses_most_of_its_rows_weighs_less(tmp_path, monkeypatch):

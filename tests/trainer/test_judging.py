@@ -13,8 +13,7 @@ from torch import nn
 from torch.utils.data import IterableDataset
 
 from skerry.daemon.snapshot import suspects_of
-from skerry.data.batches import Rows, in_order
-from skerry.data.skipping import GuardedStream
+from skerry.data.batches import Rows, as_data, in_order
 from skerry.formats.class_shares import decode_shares
 from skerry.formats.layout import Layout
 from skerry.formats.plan import TrainingPlan
@@ -67,8 +66,6 @@ def judge(monkeypatch):
         for index, data in enumerate(sites):
             (task := copy.copy(task)).kind = contract.predicts and contract.predicts.kind
             gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
-            for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
-                gradients.see(batch, 32)
             bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="", settings=Mock(stuck=None))
             sums = judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final))
             found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(sums), type=Withheld))
@@ -277,10 +274,10 @@ def test_only_a_clearly_worse_model_trails_its_parent(judge, slope, trails):
     assert scores.parent > scores.final and scores.trails_parent is trails
 
 
-def test_a_stream_is_judged_on_sampled_rows_and_says_so(judge):
+def test_a_stream_is_judged_on_rows_that_have_not_trained(judge):
     good = linear(torch.eye(3).tolist())
-    scores = report(pool(judge([GuardedStream(Stream(one_class(0, 640)), "", None, False), one_class(1)], good, good)))
-    assert 0 < scores.sampled_rows < scores.rows and scores.final > 90
+    scores = report(pool(judge([as_data(Stream(one_class(0, 640)), ""), one_class(1)], good, good)))
+    assert 0 == scores.sampled_rows < scores.rows and scores.final > 90
 
 
 def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch):

@@ -15,8 +15,8 @@ def withholding(site=0, sites=4, **settings):
     return Withholding(SiteInfo(site, sites, "a", "", 0), **settings)
 
 
-def cut_of(data, together=1, **settings):
-    return withholding(**settings).cut(data, together)
+def cut_of(data, **settings):
+    return withholding(**settings).cut(data)
 
 
 def log_of(rows=12_000, turbines=6, lasts=8, is_fast=False):

@@ -87,11 +87,10 @@ def test_no_state_of_a_log_with_times_and_turbines_both_trains_and_judges(tmp_pa
     assert_apart(data, cut_of(data, withhold="groups" if kind == "long states" else None), most=0.2)
 
 
-@pytest.mark.parametrize("together", [1, 32])
 @pytest.mark.parametrize("kind", ["one turbine", "six turbines", "fast sensors"])
-def test_nor_does_one_of_an_ordered_log_in_tensors(kind, together):
+def test_nor_does_one_of_an_ordered_log_in_tensors(kind):
     data = as_tensors(log_of(**LOGS[kind]))
-    cut = cut_of(data, together)
+    cut = cut_of(data)
     assert assert_apart(data, cut)[0].isdisjoint(states_of(data, cut.steering))
 
 
@@ -102,15 +101,14 @@ def test_nor_of_one_whose_states_span_hundreds_of_lines_if_it_is_long_enough(kin
     assert set(np.delete(log["state"], cut.untrained)).isdisjoint(log["state"][cut.judging])
 
 
-@pytest.mark.parametrize("together", [1, 32])
 @pytest.mark.parametrize("kind", ["many", "gaps", "long"])
-def test_no_state_of_a_short_log_in_tensors_both_trains_and_is_withheld_unless_it_is_refused(kind, together):
+def test_no_state_of_a_short_log_in_tensors_both_trains_and_is_withheld_unless_it_is_refused(kind):
     random, turbines, lasts = np.random.default_rng(0), 40 if kind == "many" else 6, 100 if kind == "long" else 8
     times = np.arange(12_000 // turbines)[:, None] + random.integers(lasts, size=turbines)
     states = (times // lasts * turbines + np.arange(turbines)).ravel()
     states = states if kind == "many" else states[random.random(len(states)) > 0.05]
     readings = random.normal(size=(states.max() + 1, 32))[states] + random.normal(0, 0.1, (len(states), 32))
-    cut = cut_of(TensorDataset(torch.tensor(readings), torch.tensor(states % 4)), together, checks_copies=True)
+    cut = cut_of(TensorDataset(torch.tensor(readings), torch.tensor(states % 4)), checks_copies=True)
     withheld = states[np.concatenate([cut.steering, cut.judging])]
     assert cut.doubt in MISLEADING or set(np.delete(states, cut.untrained)).isdisjoint(withheld)
 

@@ -2,7 +2,7 @@
 
 import itertools
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterator, Sequence, Sized
 from typing import Any, cast
 
 import numpy as np
@@ -12,7 +12,8 @@ from torch.utils.data import Dataset, IterableDataset, Subset, TensorDataset, de
 
 from skerry.data.devices import device_of
 from skerry.data.nested import leaves, with_leaves
-from skerry.data.skipping import Collate, Guarded, GuardedStream, SkippedRows
+from skerry.data.skipping import Collate, Guarded, SkippedRows
+from skerry.data.streams import ListedStream
 from skerry.data.types import typed_for
 from skerry.errors import BadInput
 
@@ -76,7 +77,9 @@ def as_data(
         raise BadInput(f"{place} returned no rows. Give it data, or take the site off the roster.")
     if collate is None and isinstance(_whole(given), Table):
         return given
-    return (GuardedStream if isinstance(given, IterableDataset) else Guarded)(given, place, collate, takes_gaps)
+    if isinstance(given, IterableDataset):
+        given = ListedStream(given, place, has_collate=collate is not None)
+    return Guarded(given, place, collate, takes_gaps)
 
 
 def _is_list_of_rows(given: list[Any]) -> bool:
@@ -149,14 +152,9 @@ def take(data: Data, indexes: Tensor) -> Any:
 
 def in_order(data: Data, size: int) -> Iterator[Any]:
     """Every usable row once, in batches of at most `size`."""
-    if isinstance(data, GuardedStream):
-        batches = data.batches(iter(data), size)
-    else:
-        rows = row_count(data)
-        batches = (take(data, torch.arange(first, min(first + size, rows))) for first in range(0, rows, size))
-    found = False
-    for batch in batches:
-        if batch is not None:
+    rows, found = row_count(data), False
+    for first in range(0, rows, size):
+        if (batch := take(data, torch.arange(first, min(first + size, rows)))) is not None:
             found = True
             yield batch
     if not found and row_count(data):
@@ -167,31 +165,17 @@ def shuffled(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iter
     """Batches without end, from batch number `start`. Each pass visits every row once, in a new order.
 
     A batch depends only on the seed and its number, so a count of batches is all that a checkpoint needs. A site with
-    fewer rows than a batch repeats them. An IterableDataset keeps its own order, and is replayed up to `start`.
+    fewer rows than a batch repeats them.
     """
     return (batch for _, batch in shuffled_with_indexes(data, size, seed, start) if batch is not None)
 
 
-def shuffled_with_indexes(
-    data: Data, size: int, seed: Sequence[int], start: int = 0, read_pass: Callable[[int], Iterable[Any]] | None = None
-) -> Iterator[tuple[Tensor | None, Any]]:
-    """A stream's rows have no indexes, and a batch of which no row can be used is None.
-
-    `read_pass` gives a stream's rows in the pass with that number.
-    """
-    rows = row_count(data)
-    first_pass, skipped = divmod(start * size, rows)
-    batches: Iterator[tuple[Tensor | None, Any]]
-    if isinstance(data, GuardedStream):
-        passes = map(read_pass, itertools.count(first_pass)) if read_pass else itertools.repeat(data)
-        stream = itertools.islice(itertools.chain.from_iterable(passes), skipped, None)
-        batches = ((None, batch) for batch in data.batches(stream, size))
-    else:
-        batches = ((indexes, take(data, indexes)) for indexes in _orders(rows, size, seed, first_pass, skipped))
-    unusable_rows = 0
-    for indexes, batch in batches:
-        unusable_rows = unusable_rows + size if batch is None else 0
-        if unusable_rows >= (2 * rows if indexes is None else min(2 * rows, MOST_UNUSABLE_IN_A_ROW)):
+def shuffled_with_indexes(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iterator[tuple[Tensor, Any]]:
+    """A batch of which no row can be used is None."""
+    rows, unusable_rows = row_count(data), 0
+    for indexes in _orders(rows, size, seed, *divmod(start * size, rows)):
+        unusable_rows = unusable_rows + size if (batch := take(data, indexes)) is None else 0
+        if unusable_rows >= min(2 * rows, MOST_UNUSABLE_IN_A_ROW):
             raise _no_usable_rows(data)
         yield indexes, batch
 

@@ -9,7 +9,7 @@ from torch.utils.data import TensorDataset
 
 from skerry.data.batches import Data, Rows, row_count, take
 from skerry.data.nested import leaves, with_leaves
-from skerry.data.skipping import Guarded, GuardedStream
+from skerry.data.skipping import Guarded
 
 FEWEST_ROWS = 512  # that a site keeps, if it has them
 
@@ -26,14 +26,10 @@ def sample_of(data: Data, share: float) -> Data:
     if not isinstance(data, Guarded):
         parts = take(data, indexes)
         return Rows(*parts) if len(parts) == 2 else Guarded(TensorDataset(*parts), "a sample of rows", None, bool)
-    if isinstance(data, GuardedStream):
-        wanted = set(indexes.tolist())
-        found = (each.row for number, each in zip(range(rows), data, strict=False) if number in wanted)
-    else:
-        found = (_read(data, index) for index in indexes.tolist())
     if data.take_all:
         copies: Data = TensorDataset(*data.take_all(indexes))
     else:
+        found = (_read(data, index) for index in indexes.tolist())
         copies = cast(Data, [_copied(row) for row in found if not isinstance(row, Exception)])
     sample = Guarded(copies, data.place, data.collate, data.takes_gaps)
     sample.outside = data.outside

@@ -91,7 +91,7 @@ def shuffled_draws(data: Data, size: int, seed: Sequence[int]) -> Iterator[tuple
     """The batches of `shuffled`, each after its draw."""
     for indexes, batch in shuffled_with_indexes(data, size, seed):
         if batch is not None:
-            yield with_draw(batch) if indexes is None else (Drawn.of(data, indexes), batch)
+            yield Drawn.of(data, indexes), batch
 
 
 def with_draw(batch: Any) -> tuple[Drawn, Any]:

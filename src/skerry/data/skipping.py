@@ -3,12 +3,12 @@
 import itertools
 import traceback
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sized
-from typing import Any, ClassVar, NamedTuple, cast
+from collections.abc import Callable, Iterable, Sized
+from typing import Any, ClassVar, cast
 
 import numpy as np
 from torch import Tensor
-from torch.utils.data import Dataset, IterableDataset, TensorDataset, default_collate
+from torch.utils.data import Dataset, TensorDataset, default_collate
 
 from skerry.data.nested import leaves
 from skerry.errors import BadInput
@@ -26,7 +26,6 @@ class SkippedRows:
         self.count = self.outside = 0  # all of them, and those that the user has asked to leave out
         self.first: tuple[int, Exception | str] | None = None  # a row's number, and why
         self.last_cause: Exception | str = ""
-        self.unnumbered = 0  # rows that broke a stream's batch, which count each time
         self._marks = np.zeros(rows, bool)  # takes no memory until it is written to
 
     def add(self, row: int, cause: Exception | str) -> None:
@@ -34,12 +33,6 @@ class SkippedRows:
         self.outside += cause is OUTSIDE and not self._marks[row]
         self.count += not self._marks[row]
         self._marks[row] = True
-
-    def add_from(self, row: int, cause: Exception) -> None:
-        """And all that follow it."""
-        self.add(row, cause)
-        self.count += int((~self._marks[row:]).sum())
-        self._marks[row:] = True
 
     def give_up(self, place: str) -> Exception:
         """What to raise when no row can be used."""
@@ -152,38 +145,6 @@ class Guarded(Dataset[Any]):
                 f"{self.place} returned rows that cannot be stacked. "
                 "Define collate(rows), which makes a batch from a list of rows."
             ) from error
-
-
-class StreamRow(NamedTuple):
-    number: int  # within its pass
-    row: Any  # or the exception that came in its place
-
-
-class GuardedStream(Guarded, IterableDataset[Any]):
-    """An iterator may go on after an exception. A generator cannot, so the rest of its pass is left out and counted."""
-
-    def __iter__(self) -> Iterator[StreamRow]:
-        rows, error = iter(cast(Iterable[Any], self.dataset)), None
-        for number in itertools.count():
-            try:
-                row, error = next(rows), None
-            except StopIteration:
-                if error is not None and number < len(self):
-                    self.skipped.add_from(number, error)
-                return
-            except Exception as raised:
-                if number >= len(self):
-                    return
-                row = error = without_locals(raised)
-                self.skipped.add(number, error)
-            if number < (length := len(self)):  # to read an endless stream to its end is a hang
-                Guarded.on_row()
-            yield StreamRow(number % length, row)
-
-    def batches(self, rows: Iterator[StreamRow], size: int) -> Iterator[Any]:
-        """One batch, or None, for each `size` of the rows."""
-        while some := list(itertools.islice(rows, size)):
-            yield self.batch_of(each for each in some if not isinstance(each.row, Exception))
 
 
 def without_locals(error: Exception) -> Exception:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 from torch import nn
-from torch.utils.data import IterableDataset, Subset
+from torch.utils.data import Subset
 
 from skerry.data.batches import Data, in_order, row_count
 from skerry.data.nested import rows_in
@@ -50,6 +50,6 @@ def own_points(objective: Objective, model: nn.Module, batches: list[Any], train
 
 
 def _spread(data: Data) -> Iterable[Any]:
-    if (count := row_count(data)) > MOST_ROWS and not isinstance(data, IterableDataset):
+    if (count := row_count(data)) > MOST_ROWS:
         data = Subset(data, [place * count // MOST_ROWS for place in range(MOST_ROWS)])
     return islice(in_order(data, BATCH_ROWS), MOST_ROWS // BATCH_ROWS)

@@ -9,8 +9,6 @@ from torch import Tensor, nn
 from skerry.daemon.traits import Traits
 from skerry.data.batches import Data, row_count, shuffled
 from skerry.data.devices import tolerated
-from skerry.data.sampling import sample_of
-from skerry.data.skipping import GuardedStream
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.influence.fit import MOST_ROWS, fit_of
 from skerry.tasks.loading import SiteInfo, Task
@@ -29,8 +27,6 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
         count = -(-rows // BATCH_ROWS)
         drawn = islice(shuffled(data, rows // count, [site.seed]), row_count(data) // (rows // count))
         batches = list(islice(drawn, count))
-        if isinstance(data, GuardedStream):  # its first rows may all be of an idle machine
-            batches = list(islice(shuffled(sample_of(data, rows / row_count(data)), rows // count, [site.seed]), count))
         with shift.applied():
             fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS)
         found = Traits(fit and replace(fit, features=b""))  # readings are for peers, and not for the observer

@@ -5,7 +5,7 @@ from collections import deque
 from skerry.daemon.folder import StateFolder
 from skerry.data import agreement
 from skerry.data.batches import Data, in_order, row_count, skipped_rows
-from skerry.data.skipping import Guarded, GuardedStream
+from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.gradient_check import check_gradient
@@ -49,7 +49,7 @@ def check_data(bundle: Bundle) -> str:
     with task.blamed(f"reading {place}"):
         if (far := far_targets(task, data)).far_rows:
             raise far.refusal(bundle.name)
-        if far.rows and not isinstance(data, GuardedStream) and (held := far_heldout(task, site, data)):
+        if far.rows and (held := far_heldout(task, site, data)):
             raise held.refusal(bundle.name)
     (left_out := LeftOut()).rows = skipped_rows(data).outside
     if heldout is not None:

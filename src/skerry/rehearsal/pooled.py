@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
-from typing import Any, Literal, cast
+from typing import Any, Literal
 
 import torch
 from torch import Tensor, nn
@@ -14,7 +14,7 @@ from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.data import ConcatDataset
 
 from skerry.data.batches import Data, Rows, for_model, row_count, shuffled, take
-from skerry.data.skipping import Guarded, GuardedStream
+from skerry.data.skipping import Guarded
 from skerry.formats.class_shares import FleetMix
 from skerry.learning.statistics.balance import balancing, pooled_mix
 from skerry.learning.statistics.scales import LEAST_BATCHES
@@ -40,7 +40,7 @@ class Pool:
         self.label_counts = _label_counts(sites, objective) if objective.recipe_loss is None else None
         self._firsts = sizes.cumsum(0) - sizes
         self._reading = threading.Lock()  # a user's Dataset need not be thread-safe
-        self._sites = [_indexable(data) for data in sites]
+        self._sites = list(sites)
         self._whole: Data | None = None  # otherwise each site's part of a batch is taken by itself, which is quicker
         if len(tables := [data for data in sites if isinstance(data, Rows)]) == len(sites):
             self._whole = Rows(*map(torch.cat, ([t.features for t in tables], [t.labels for t in tables])))
@@ -78,13 +78,6 @@ class Pool:
 def _label_counts(sites: Sequence[Data], objective: Objective) -> Tensor | None:
     counts = [found for data in sites if (found := objective.class_counts(data)) is not None]
     return nn.utils.rnn.pad_sequence(counts, batch_first=True) if len(counts) == len(sites) else None
-
-
-def _indexable(data: Data) -> Data:
-    if isinstance(data, GuardedStream):
-        rows = [each.row for each in data if not isinstance(each.row, Exception)]
-        return Guarded(cast(Data, rows), data.place, data.collate, data.takes_gaps)
-    return data
 
 
 @dataclass(frozen=True)

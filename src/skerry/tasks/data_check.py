@@ -16,7 +16,6 @@ from torch import Tensor, nn, special
 
 from skerry.data.batches import Data, count_classes, in_order, shuffled, some_rows
 from skerry.data.devices import tolerated
-from skerry.data.skipping import GuardedStream
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.tasks.checks.losses import loss_warning
@@ -47,14 +46,14 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
             break
         site, far, refusal = fleets_site(fleet, index), None, None
         with suppress(BadInput, RunFailed), task.blamed("reading its rows"), random_state_kept():
-            if not isinstance(data := task.site_data(site), GuardedStream):  # which reading may use up
-                refusal = None if index else _contract_refusal(task, data, site)
-                far = far_targets(task, data, until_s)
-                codes += [code_problem(task, model, data, site.name)] if index in tried else []
-                if not index and (note := mix_note(task, site, data)):
-                    log.warning("%s: %s", task.name, note)
-                if far.rows and not far.far_rows and (heldout := far_heldout(task, site, data, until_s)):
-                    far = heldout
+            data = task.site_data(site)
+            refusal = None if index else _contract_refusal(task, data, site)
+            far = far_targets(task, data, until_s)
+            codes += [code_problem(task, model, data, site.name)] if index in tried else []
+            if not index and (note := mix_note(task, site, data)):
+                log.warning("%s: %s", task.name, note)
+            if far.rows and not far.far_rows and (heldout := far_heldout(task, site, data, until_s)):
+                far = heldout
         if refusal:
             raise refusal
         if far is not None and not far.rows and not all(codes):
@@ -103,16 +102,16 @@ def mix_note(task: Task, site: SiteInfo, training: Data) -> str | None:
 
 
 def _classes(task: Task, data: Data | None) -> Tensor | None:
-    """Counted in a sample. Reading a stream may use it up."""
+    """Counted in a sample."""
     with tolerated():
-        if task.kind in ("classes", None) and data is not None and not isinstance(data, GuardedStream):
+        if task.kind in ("classes", None) and data is not None:
             return count_classes(torch.cat([task.meaning.targets(batch).flatten() for batch in _sample(data)]))
     return None
 
 
 def far_heldout(task: Task, site: SiteInfo, training: Data, until_s: float | None = None) -> FarTargets | None:
     """Only if the site's held-out rows have far targets, which would spoil the fleet's scores."""
-    if (heldout := task.site_heldout(site)) is None or isinstance(heldout, GuardedStream):
+    if (heldout := task.site_heldout(site)) is None:
         return None
     return far if (far := far_targets(task, heldout, until_s, _sample(training))).far_rows else None
 

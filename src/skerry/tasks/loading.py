@@ -17,7 +17,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.utils.data import TensorDataset
+from torch.utils.data import IterableDataset, TensorDataset
 
 from skerry.data import agreement
 from skerry.data.batches import Data, Rows, as_data, for_model, shuffled, some_rows, unguarded
@@ -39,7 +39,7 @@ from skerry.tasks.hooks import find_contract, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.targets import Targets
 from skerry.tasks.tracing.rewrites import Projection
-from skerry.tasks.undo import random_state_kept
+from skerry.tasks.undo import random_state_kept, seed_random_state
 
 
 @dataclass(frozen=True)
@@ -216,7 +216,11 @@ class Task:
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing), names_into(self.names):
-            data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self.takes_gaps)
+            rows = function(*arguments)
+            with random_state_kept():
+                if isinstance(rows, IterableDataset):  # one that shuffles itself gives the same order at each start
+                    seed_random_state([0])
+                data = as_data(rows, f"{self.name}: {doing}", self._hook("collate"), self.takes_gaps)
         plain = unguarded(data)
         if not (isinstance(plain, Rows) or type(plain) is TensorDataset):
             return data

@@ -10,13 +10,11 @@ from pathlib import Path
 import torch
 from safetensors import SafetensorError
 
-from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.devices import FAILED_ASSERTION
-from skerry.data.skipping import GuardedStream
-from skerry.data.usable import RowsGone, RowWatch, begins_anew, usable_rows
+from skerry.data.usable import RowsGone, RowWatch, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, is_disk_full, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -36,7 +34,6 @@ from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
-from skerry.trainer.stream_order import mixed
 from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
@@ -78,7 +75,6 @@ def train(bundle: Bundle, device: str) -> None:
         next(in_order(data, 1))
         with task.blamed(f"reading the data of {bundle.name}"), random_state_kept():
             rows = _usable_rows(bundle, data)
-            has_one_order = isinstance(data, GuardedStream) and begins_anew(data)
     objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         far = FarTargets(task.targets, sample := sampled(data))
@@ -118,9 +114,7 @@ def train(bundle: Bundle, device: str) -> None:
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
         run.intake.take_task(objective, far, unscaled=unscaled)
         watch = RowWatch(data, rows)
-        loader = partial(task_batches, data, watch, plan.training.batch_size, seed, run.show_life)
-        if has_one_order:
-            loader = partial(mixed, loader, row_count(data) // plan.training.batch_size, seed, plan.cutoff_s)
+        loader = partial(task_batches, data, watch, plan.training.batch_size, seed)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
@@ -145,11 +139,7 @@ def _count_rows(task: Task, bundle: Bundle) -> int:
 
 
 def _usable_rows(bundle: Bundle, data: Data) -> int:
-    def was_whole() -> bool:
-        last = Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
-        return last is not None and last.label.weight == row_count(data)
-
-    return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists(), was_whole=was_whole)
+    return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists())
 
 
 @contextmanager

@@ -37,7 +37,7 @@ class OwnScore:
 
     def take_task(self, gradients: TaskGradients | None) -> None:
         if gradients:
-            self._task, self._withheld = gradients.task, None if gradients.is_stream else gradients.judging_rows
+            self._task, self._withheld = gradients.task, gradients.judging_rows
 
     def look(self, progress: float, steps: int, age: float) -> None:
         """Between steps. It does nothing unless a look is due."""

@@ -45,6 +45,6 @@ class Recording:
 
     def record_skipped_rows(self, skipped: SkippedRows) -> None:
         self._trainee.left_out.rows = max(self._trainee.left_out.rows, skipped.outside)
-        if count := skipped.count - skipped.outside + skipped.unnumbered:
+        if count := skipped.count - skipped.outside:
             row, cause = skipped.first or (None, skipped.last_cause)
             self._reporter.note_skip("a row" if row is None else f"row {row}", cause, count)

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import IterableDataset, Subset
+from torch.utils.data import Subset
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.traits import Traits
@@ -127,12 +127,10 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
 
 
 def _score_usable(task: Task, model: nn.Module, data: Data, least_rows: int) -> Scores:
-    """Without the rows that raise, if they have indexes."""
+    """Without the rows that raise."""
     try:
         return score(task, model, data, least_rows)
     except BadInput:
-        if isinstance(data, IterableDataset):
-            raise
         with tolerated(), evaluating(model):
             objective, every = task.objective(model, data), torch.arange(row_count(data))
 
@@ -245,8 +243,6 @@ class Spotcheck:
 
 
 def _sample(data: Data, seed: int, rows: int) -> Data:
-    if isinstance(data, IterableDataset):
-        return data
     indexes = np.random.default_rng(seed).choice(row_count(data), min(rows, row_count(data)), replace=False)
     if isinstance(data, Table) and len(batch := data.take(torch.from_numpy(indexes))) == 2:
         return Rows(*batch)

@@ -15,7 +15,7 @@ from skerry.learning.recipe import Recipe
 from skerry.trainer.buffer_undo import BufferUndo
 
 MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
-MOST_NOT_FINITE = 128  # likewise, of batches that were drawn at random and had no finite row, on finite weights
+MOST_NOT_FINITE = 128  # likewise, of batches that had no finite row, on finite weights
 
 
 class Stepper:
@@ -27,19 +27,21 @@ class Stepper:
         self._buffers = BufferUndo(model, changing)
         self._errors_in_a_row = self._not_finite_in_a_row = 0
 
-    def add(self, indexes: Tensor | None, batch: Any) -> float | None:
+    def add(self, indexes: Tensor, batch: Any) -> float | None:
         """Add the batch's gradient to the mean, and return its loss. None means that none of it could be used."""
         if batch is None:
             self.last_cause = self.skipped.last_cause
             return None
-        drawn = Drawn.of_batch(batch) if indexes is None else Drawn.of(self._data, indexes)
-        outcome = self._try(drawn.batch if indexes is None else batch, self.mean)  # a loss may change its batch
-        if not isinstance(outcome, float) and (rest := self._without_bad_rows(drawn, indexes is not None)) is not None:
+        outcome = self._try(batch, self.mean)
+        if (
+            not isinstance(outcome, float)
+            and (rest := self._without_bad_rows(Drawn.of(self._data, indexes))) is not None
+        ):
             outcome = self._try(rest, self.mean)
         self._errors_in_a_row = self._errors_in_a_row + 1 if isinstance(outcome, Exception) else 0
         if isinstance(outcome, Exception) and self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW:
             raise outcome
-        is_stuck = outcome == NOT_FINITE and indexes is not None and self._has_finite_weights()
+        is_stuck = outcome == NOT_FINITE and self._has_finite_weights()
         self._not_finite_in_a_row = self._not_finite_in_a_row + 1 if is_stuck else 0
         if self._not_finite_in_a_row >= MOST_NOT_FINITE:
             raise RunFailed(f"for {MOST_NOT_FINITE} batches in a row, {NOT_FINITE}")
@@ -55,7 +57,7 @@ class Stepper:
         """Others are rolled back. Masks may be infinite."""
         return not any(weight.isnan().any() for weight in self._model.parameters())
 
-    def _without_bad_rows(self, drawn: Drawn, has_indexes: bool) -> Any:
+    def _without_bad_rows(self, drawn: Drawn) -> Any:
         """None if all rows fail or none does. The fault then lies with the model, or with the batch as a whole."""
 
         def attempt(batch: Any) -> Cause | None:
@@ -63,10 +65,7 @@ class Stepper:
             return None if isinstance(outcome, float) else outcome
 
         for number, cause in (faults := drawn.faults(attempt)).items():
-            if has_indexes:
-                self.skipped.add(whole_index(self._data, number), cause)
-            else:
-                self.skipped.unnumbered, self.skipped.last_cause = self.skipped.unnumbered + 1, cause
+            self.skipped.add(whole_index(self._data, number), cause)
         return drawn.without(faults).batch if faults else None
 
     def _try(self, batch: Any, mean: GradientMean) -> float | str | Exception:

@@ -1,12 +1,11 @@
 """Reading data so that a restart can find its place again, whatever the reading and the steps draw at random."""
 
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar, cast
+from collections.abc import Iterator, Sequence
+from typing import Any, TypeVar
 
 import torch
 
 from skerry.data.batches import Data, shuffled_with_indexes
-from skerry.data.skipping import GuardedStream
 from skerry.data.usable import RowWatch
 from skerry.errors import RunFailed
 from skerry.tasks.undo import random_state, random_state_kept, seed_random_state, set_random_state
@@ -47,28 +46,14 @@ class OwnRandom:
 
 
 def task_batches(
-    data: Data, watch: RowWatch, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
-) -> Iterator[tuple[torch.Tensor | None, Any]]:
-    """`shuffled_with_indexes`, with each pass over a stream under a seed of its own.
-
-    If most rows go, so does the trainer: the next opens and counts them anew.
-    """
-
-    def read_pass(number: int) -> Iterator[Any]:
-        seed_random_state([*seed, number])
-        found = 0
-        for row in cast(GuardedStream, data):
-            on_row()
-            found += not isinstance(row.row, Exception)
-            yield row
-        watch.after_pass(found)
-
-    batches, was_unusable = shuffled_with_indexes(data, size, seed, start, read_pass), False
+    data: Data, watch: RowWatch, size: int, seed: Sequence[int], start: int
+) -> Iterator[tuple[torch.Tensor, Any]]:
+    """`shuffled_with_indexes`. If most rows go, so does the trainer: the next opens and counts them anew."""
+    was_unusable = False
     try:
-        for indexes, batch in OwnRandom(random_state()).read(batches) if isinstance(data, GuardedStream) else batches:
+        for indexes, batch in shuffled_with_indexes(data, size, seed, start):
             was_unusable = batch is None
-            if indexes is not None:
-                watch.after_batch(batch, size)
+            watch.after_batch(batch, size)
             yield indexes, batch
     except Exception as error:
         if was_unusable or isinstance(error, RunFailed):

@@ -41,7 +41,6 @@ class Rules:
     seed: tuple[int, ...]
     least_rows: int
     withhold: Withhold | None = None
-    together: int = 1  # rows in a batch that must stay whole
     usable: float = 1.0  # the share of the rows that are not known to be left out of their batches
 
     @property
@@ -120,22 +119,18 @@ def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> It
     if structure.times is not None:  # so that a gap holds for all of the site's turbines
         new = new[np.argsort(structure.times[new], kind="stable")]
     if rules.withhold == "rows":
-        new = new if rules.together > 1 else randoms[0].permutation(new)
+        new = randoms[0].permutation(new)
         sizes = sizes._replace(gaps=0)
     # In the order of time, the windows of turbines that run side by side are interleaved.
     abreast = _abreast(structure, new) if structure.window > 1 else 1
     margin = 0 if rules.withhold == "rows" else (structure.window - 1) * abreast
-    unit, units = rules.together, len(new) // rules.together
     for random in randoms:
-        judging, steering, gaps = (
-            max(_rounded(np.array([each / unit]), random)[0], unit > 1 and each > 0) for each in sizes
-        )
-        blocks = _blocks(units, judging, steering, gaps, math.ceil(margin / unit), random.random(MOST_BLOCKS))
-        drawn = np.concatenate([blocks.repeat(unit), np.full(len(new) % unit, TRAINS, np.uint8)])
+        judging, steering, gaps = (_rounded(np.array([float(each)]), random)[0] for each in sizes)
+        drawn = _blocks(len(new), judging, steering, gaps, margin, random.random(MOST_BLOCKS))
         for kinds in (*[structure.kinds] * structure.has_classes, None, *structure.others):
             if kinds is None:
                 yield 1, done(new, drawn)
-            elif unit == 1 and len(new):
+            elif len(new):
                 mended = done(new, _with_each_class(drawn, kinds[new], sizes, margin, rules, random))
                 # Windows whose classes change often would need gaps around too many small blocks.
                 if not margin or (mended[new] != TRAINS).sum() <= 1.5 * max(sum(sizes), (drawn != TRAINS).sum()):

@@ -68,7 +68,7 @@ def _interval(rows: Judged, sums: Withheld, metric: Metric, score: float) -> int
         errors = torch.cat([row_errors("quantities", *each[:2]) for each in trial.guesses])
         weights = torch.cat([*rows.weights()])[errors.isfinite()]
         gaps = weights / weights.sum() * (errors[errors.isfinite()] / (score**2 or 1) - 1)
-        factor = math.exp(intervals.Z / 2 * min(1, math.sqrt(rows.summing.repeats * float(gaps @ gaps))))
+        factor = math.exp(intervals.Z / 2 * min(1, math.sqrt(float(gaps @ gaps))))
         return score / factor, score * factor
     if not (metric.name in OF_RECALLS and sums.class_rows):
         return None
@@ -87,7 +87,7 @@ def _counts(rows: Judged) -> Counts | None:
     if kind not in ("classes", "flags") or len(sizes) > 1 or len(widths) != 1:
         return None
     total = reduce(add, map(_of_batch, zip(*guesses, strict=True), rows.weights()))
-    return Counts(total.sums / rows.summing.repeats, total.ranks / rows.summing.repeats, total.has_parent)
+    return Counts(total.sums, total.ranks, total.has_parent)
 
 
 def _of_batch(models: Sequence[Prediction], weights: Tensor) -> Counts:

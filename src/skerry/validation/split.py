@@ -14,7 +14,7 @@ from typing import NamedTuple, cast
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from torch.utils.data import IterableDataset, Subset
+from torch.utils.data import Subset
 
 from skerry.data.batches import Data, row_count, skipped_rows
 from skerry.formats.plan import Withhold
@@ -73,10 +73,7 @@ class Withholding:
     checks_copies: bool = False  # for a `doubt`
     salvages: bool = False
 
-    def cut(self, data: Data, together: int = 1) -> Cut:
-        """Runs of so many rows stay `together`. A stream has no indexes, so it withholds none."""
-        if isinstance(data, IterableDataset):
-            return NO_CUT
+    def cut(self, data: Data) -> Cut:
         with random_state_kept():
             seed_random_state([0])  # reading a row may draw on it
             reader = Reader(data)
@@ -84,11 +81,11 @@ class Withholding:
                 return NO_CUT
             stored, is_ours = self._stored()
             if not (is_ours and stored and _is_current(stored, reader)):
-                stored = self._renewed(stored, is_ours, reader, together, 1 - skipped_rows(data).count / reader.rows)
+                stored = self._renewed(stored, is_ours, reader, 1 - skipped_rows(data).count / reader.rows)
         assert stored is not None and stored.scored is not None
         uses, most = stored.uses, Rules(self.site.count, (), 0).most_steering
         steering = np.flatnonzero(uses == STEERS)
-        steering = steering[:: 1 if together > 1 else math.ceil(len(steering) / (2 * most)) or 1]
+        steering = steering[:: math.ceil(len(steering) / (2 * most)) or 1]
         parts = [steering, np.array(stored.scored, np.int64), np.flatnonzero(uses != TRAINS)]
         steering, judging, untrained = parts if reader.places is None else (reader.places[each] for each in parts)
         weights = np.array(stored.weights)
@@ -112,7 +109,7 @@ class Withholding:
                     return StoredCut.decode(fields), record is self.record
         return None, False
 
-    def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, together: int, usable: float) -> StoredCut:
+    def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, usable: float) -> StoredCut:
         structure, seed = structure_of(reader), (old and old.seed) or [self.site.seed, self.site.index]
         past = past_of(old, reader, structure) if old and old.marks else None
         has_new = past is None or bool((past.uses == NEW).any())
@@ -120,7 +117,7 @@ class Withholding:
         new = int((before == NEW).sum())
         if new < min(FEWEST_NEW, LEAST_NEW * reader.rows):
             before[before == NEW] = TRAINS
-        rules = Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, together, usable)
+        rules = Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, usable)
         uses = draw(structure, before, rules)
         copies = old.copies if old and (is_ours or self.has_trained) else ""
         if self.checks_copies and not self.withhold and (new == reader.rows or not (is_ours or self.has_trained)):
@@ -167,8 +164,7 @@ def _scored(structure: Structure, uses: Uses, rules: Rules) -> tuple[Indexes, ND
     """As many of the rows that judge as a site can score in good time, with all classes among them, and weights."""
     random, judges = np.random.default_rng(rules.seed), np.flatnonzero(uses == JUDGES)
     most = min(max(FLEET_SCORED // rules.sites, FEWEST_SCORED), MOST_SCORED)
-    if rules.together > 1 or not len(judges):
-        judges = judges[np.arange(len(judges)) // rules.together % (math.ceil(len(judges) / most) or 1) == 0]
+    if not len(judges):
         return judges, np.ones(len(judges))
     judges = random.permutation(judges)
     classes = structure.kinds if structure.has_classes else np.zeros(structure.rows, np.int64)

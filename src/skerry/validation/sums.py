@@ -45,7 +45,6 @@ class Summing:
     kind: Kind | None
     chosen: Metric | None
     shares: Tensor | None = None  # each row's weight, with a mean of 1. Rare classes may have been drawn more often
-    repeats: float = 1.0  # how often a row is among them, on average. A repeat is no more evidence
     goes_by_loss: bool = False  # a sum of errors would not rise and fall with the headline
     outputs: tuple[int, int] | None = None  # how many the parent and the others have, if some are new
 
@@ -151,7 +150,6 @@ class _Errors(NamedTuple):
 
     by_model: Mapping[str, Tensor]
     shares: Tensor | float = 1.0
-    repeats: float = 1.0
 
     def mean(self, name: str) -> float:
         return float((self.shares * self.by_model[name]).mean().nan_to_num(math.inf, math.inf))
@@ -159,7 +157,7 @@ class _Errors(NamedTuple):
     def excess(self, name: str, other: str, weight: int) -> Paired:
         more = (self.by_model[name] - self.by_model[other]).nan_to_num(0, 1e100, -1e100)
         more = weight / len(more) * self.shares * more
-        return Paired(float(more.sum()), self.repeats * float(more @ more))
+        return Paired(float(more.sum()), float(more @ more))
 
 
 class _Guessed:
@@ -174,12 +172,12 @@ class _Guessed:
         shares = kept * (torch.ones_like(least) if given is None else given)
         self._weights = summing.weight * shares / shares.sum()
         self.shares = shares[kept] / shares[kept].mean()
-        self.errors = _Errors({name: each[kept] for name, each in errors.items()}, self.shares, summing.repeats)
+        self.errors = _Errors({name: each[kept] for name, each in errors.items()}, self.shares)
         tame = _is_tame(least[kept]) if kind == "quantities" and kept.any() else kept[kept]
         self._tame = kept.nonzero()[:, 0][tame]
         power = 0.5 if summing.chosen and summing.chosen.name == "mae" else 1
         compared = {name: each[tame] ** power for name, each in self.errors.by_model.items()}
-        self.compared = _Errors(compared, self.shares[tame], summing.repeats)
+        self.compared = _Errors(compared, self.shares[tame])
 
     @classmethod
     def of(cls, summing: Summing, tried: Mapping[str, Trial]) -> "_Guessed | None":
@@ -195,7 +193,7 @@ class _Guessed:
     def class_rows(self) -> Tally | None:
         if self._kind == "quantities":
             return None
-        return Tally("classes", [self._tally(self._guesses["average"], self._kept / self._summing.repeats).sums[1]])
+        return Tally("classes", [self._tally(self._guesses["average"], self._kept).sums[1]])
 
     def hits(self, name: str, other: str) -> Hits | None:
         if len(widths := self.widths()) != 1:
@@ -216,7 +214,7 @@ class _Guessed:
 
         def sent(line: list[float]) -> Counts:
             some = line[:: flag_step(len(line))] if self._kind == "flags" else folded(Tally("classes", [line])).sums[0]
-            return tuple(round(each / self._summing.repeats) for each in some)
+            return tuple(round(each) for each in some)
 
         rows, found, alarms, changes = map(sent, lines.tolist())
         return Hits(rows, found, alarms * (self._kind == "classes"), changes * (name == "parent"))
@@ -236,7 +234,7 @@ class _Guessed:
             for each in (name, other)
         )
         more = (self._weights[:, None] * (theirs - ours).nan_to_num(0, 1e100, -1e100))[self._tame]
-        return Tally("classes", [more.sum(0).tolist(), (self._summing.repeats * more.square().sum(0)).tolist()])
+        return Tally("classes", [more.sum(0).tolist(), more.square().sum(0).tolist()])
 
     def changes(self, name: str, other: str) -> Tally | None:
         """A tally of made-up guesses, which are right just where only one of the two models is."""
@@ -246,7 +244,7 @@ class _Guessed:
         for ours, theirs in zip(self._guesses[name], self._guesses[other], strict=True):
             differ = (ours.guesses == ours.targets) != (theirs.guesses == ours.targets)
             made_up.append(ours._replace(guesses=torch.where(differ, ours.targets, -1)))
-        return Tally("classes", self._tally(made_up, self._summing.repeats * self._weights.square()).sums[::2])
+        return Tally("classes", self._tally(made_up, self._weights.square()).sums[::2])
 
     def _tally(self, batches: list[Prediction], weights: Tensor) -> Tally:
         """Of a wide output, only some columns are sent."""

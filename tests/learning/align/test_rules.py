@@ -68,3 +68,11 @@ def test_sketches_soon_find_a_gradient_of_low_rank():
         remainder -= left.T @ right
         directions.follow(parts)
     assert remainder.norm() < before / 50
+
+
+def test_a_sample_can_reject_passes_but_does_not_lift_their_limits():
+    judge = Judge()
+    assert not judge.keeps(8, Losses(has_withheld=1, withheld=3.0, best=-2.5))
+    assert judge.is_blind
+    judge.measure(Losses(has_withheld=1, withheld=0.4, best=0.1, has_training=1, training=0.3))
+    assert not judge.is_blind

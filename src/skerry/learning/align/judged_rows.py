@@ -4,17 +4,16 @@ import copy
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils.data import IterableDataset, Subset, TensorDataset
+from torch.utils.data import Subset, TensorDataset
 
-from skerry.data.batches import Data, Rows, Table, in_order, row_count, skipped_rows, unguarded
+from skerry.data.batches import Data, Rows, Table, row_count, skipped_rows, unguarded
 from skerry.data.nested import leaves, rows_in
-from skerry.data.sifting import Cause, Drawn, numbered, unusable
+from skerry.data.sifting import Cause, Drawn, unusable
 from skerry.tasks.counting import sparse_columns
 from skerry.tasks.objective import are_known
 from skerry.tasks.scoring import BATCH_ROWS
@@ -50,11 +49,8 @@ class JudgedRows:
         """Raises if they cannot be read."""
         count = row_count(data)
         size, most = min(BATCH_ROWS, max(2, math.ceil(count / HELDOUT_PARTS))), min(count, MOST_HELDOUT)
-        if isinstance(data, IterableDataset):
-            rows = cls.of(numbered(islice(in_order(data, size), MOST_HELDOUT // size)), data)
-        else:
-            spread = torch.arange(most) * count // most
-            rows = cls.of((Drawn.of(data, some) for some in torch.split(spread, size)), data)
+        spread = torch.arange(most) * count // most
+        rows = cls.of((Drawn.of(data, some) for some in torch.split(spread, size)), data)
         return rows.checked(data, most)
 
     def __len__(self) -> int:
@@ -114,7 +110,7 @@ class JudgedRows:
         self.batches = [batch for each in self.draws if (batch := each.batch) is not None]
 
     def as_data(self) -> Data | None:
-        if self.data is None or isinstance(self.data, IterableDataset) or len(self.numbers) == row_count(self.data):
+        if self.data is None or len(self.numbers) == row_count(self.data):
             return self.data
         return Subset(self.data, self.numbers)
 

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils.data import IterableDataset, Subset
+from torch.utils.data import Subset
 
 from skerry.data.batches import Data, for_model, row_count, shuffled, take
 from skerry.data.devices import tolerated
@@ -21,7 +21,6 @@ from skerry.data.sifting import (
     Drawn,
     Faults,
     cause_of,
-    numbered,
     shuffled_draws,
     unusable,
     with_draw,
@@ -38,13 +37,10 @@ from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 from skerry.tasks.undo import modes_kept
 from skerry.validation.reading import Indexes
-from skerry.validation.sample import BatchSample
 from skerry.validation.split import Cut, Withholding
 
 PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
 MOST_FAILURES = 8  # batches in a row of which no row can be used, before a site gives up on one gradient
-
-Sampled = Callable[[], Iterator[Any]]  # the batches that stand in for a stream's withheld rows
 
 
 class TaskGradients:
@@ -71,17 +67,10 @@ class TaskGradients:
         self._tries = MOST_FAILURES  # only one after all have failed, since the whole fleet's pass waits for them
         self._unjudged: Collection[int] = ()
         self.judging_rows = Subset(data, self.cut.evenly.tolist())
-        self.is_stream, self.doubt = isinstance(data, IterableDataset), self.cut.doubt
+        self.doubt = self.cut.doubt
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
-        self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
         self._rows, self.shift = 0, ClassShift(task, model, data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
-
-    def see(self, batch: Any, rows: int) -> None:
-        """Each batch that trains. A stream withholds no rows, so a sample of these stands in."""
-        if self.is_stream and batch is not None:
-            self.sample.see(batch, rows)
-            self._sampled_rows = rows
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
         """This round's gradients: one batch, and more while the aligner wants them and there is time."""
@@ -93,7 +82,7 @@ class TaskGradients:
         count, rows = self.batching(wanted)
         if self._batches is None or self._rows != rows:
             self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)
-            self._batches = self.sampled_draws() or shuffled_draws(self.training_rows, rows, seed)
+            self._batches = shuffled_draws(self.training_rows, rows, seed)
         self._model.zero_grad()
         for _ in range(count):
             try:
@@ -110,8 +99,8 @@ class TaskGradients:
 
     def batching(self, rows: int) -> tuple[int, int]:
         """How many batches hold about that many rows, and the rows of each."""
-        count = math.ceil(rows / (self._sampled_rows or self._batch_rows))
-        return count, self._sampled_rows or rows // count
+        count = math.ceil(rows / self._batch_rows)
+        return count, rows // count
 
     def backward(self, batch: Any) -> float:
         """Adds its gradient to `.grad`. Returns its loss."""
@@ -119,10 +108,6 @@ class TaskGradients:
             torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch), self.shift.present))
         keeper.add_gradient(self._model)
         return loss.item()
-
-    def sampled_draws(self) -> Iterator[tuple[Drawn, Any]] | None:
-        """A stream's batches, if the sample holds all of them."""
-        return map(with_draw, others) if (others := self.sample.others()) else None
 
     def next_gradient(self, draws: Iterator[tuple[Drawn, Any]]) -> tuple[float | None, int]:
         """`backward` on the next batch that has usable rows, and the number of its others. Only reading raises."""
@@ -143,7 +128,7 @@ class TaskGradients:
                     cause = cause_of(attempt, rest)
             if cause is None:
                 self._tries = MOST_FAILURES
-                return math.nan if self._sampled_rows else loss, len(faults)  # no withheld loss to compare it with
+                return loss, len(faults)
         self._model.zero_grad()
         self._tries = 1
         return None, 0
@@ -157,14 +142,14 @@ class TaskGradients:
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the rows that steer the passes, with their number."""
-        steering = self.cut.steering, self.sample.__iter__
-        total, count = self._summed_loss(*steering, self._unsteering or ())
+        steering = self.cut.steering
+        total, count = self._summed_loss(steering, self._unsteering or ())
         if self._unsteering is None and count and math.isfinite(total):
             self._unsteering = {}
         elif self._unsteering is None:
             with tolerated():  # they may be unreadable
-                self._unsteering = unusable(self._draws(*steering), self.fault_in)
-                return self._summed_loss(*steering, self._unsteering) if self._unsteering else (total, count)
+                self._unsteering = unusable(self._draws(steering), self.fault_in)
+                return self._summed_loss(steering, self._unsteering) if self._unsteering else (total, count)
         return total, count
 
     def leave_unjudged(self, numbers: Collection[int]) -> None:
@@ -174,31 +159,31 @@ class TaskGradients:
 
     def judging_draws(self) -> list[Drawn]:
         """All rows that may judge."""
-        return self._draws(self.cut.judging, self.sample.judging)
+        return self._draws(self.cut.judging)
 
     def judging_loss(self) -> tuple[float, int]:
-        return self._summed_loss(self.cut.evenly, self.sample.judging, self._unjudged)
+        return self._summed_loss(self.cut.evenly, self._unjudged)
 
     def judging_parts(self) -> list[float]:
         """The loss of each few judging rows, or none if it needs whole batches. It may compare two rows."""
         with tolerated():
             size = max(2, math.ceil(row_count(self.judging_rows) / PARTS))
-            parts = self._draws(self.cut.evenly, self.sample.judging, self._unjudged, size)
+            parts = self._draws(self.cut.evenly, self._unjudged, size)
             return [self.scored(batch) for batch in _batches_of(parts)]
         return []
 
     @property
     def is_sampled(self) -> bool:
-        """Whether the rows that judge have trained, or may have."""
-        return bool(self._sampled_rows or self.doubt)
+        """Whether the rows that judge may have trained."""
+        return bool(self.doubt)
 
     @property
     def judging(self) -> Iterator[Any]:
-        return _batches_of(self._draws(self.cut.evenly, self.sample.judging, self._unjudged))
+        return _batches_of(self._draws(self.cut.evenly, self._unjudged))
 
     @property
     def weighted_judging(self) -> Iterator[tuple[Any, Tensor]]:
-        """Batches with more of the rare classes, each with its rows' weights. A stream has none."""
+        """Batches with more of the rare classes, each with its rows' weights."""
         kept = ~np.isin(self.cut.judging, list(self._unjudged))
         rows, weights = torch.from_numpy(self.cut.judging[kept]), torch.from_numpy(self.cut.weights[kept])
         for some, their in zip(
@@ -216,23 +201,21 @@ class TaskGradients:
     def batches(self) -> Iterator[Any]:
         return shuffled(self.training_rows, min(self._batch_rows, row_count(self.training_rows)), (self._site.seed,))
 
-    def _draws(self, rows: Indexes, sampled: Sampled, without: Collection[int] = (), size: int = 0) -> list[Drawn]:
+    def _draws(self, rows: Indexes, without: Collection[int] = (), size: int = 0) -> list[Drawn]:
         """By default, of equal size."""
-        if self._sampled_rows:
-            return [each.without(without) for each in numbered(sampled())]
         if not (count := len(rows := rows[~np.isin(rows, list(without))])):
             return []
         size = size or math.ceil(count / math.ceil(count / self._batch_rows))
         return [Drawn.of(self._data, some) for some in torch.split(torch.from_numpy(rows), size)]
 
-    def _summed_loss(self, rows: Indexes, sampled: Sampled, without: Collection[int]) -> tuple[float, int]:
-        draws = self._draws(rows, sampled, without)
+    def _summed_loss(self, rows: Indexes, without: Collection[int]) -> tuple[float, int]:
+        draws = self._draws(rows, without)
         try:
             losses = [self.scored(batch) for batch in _batches_of(draws)]
         except Exception as error:
             self.on_error(error)
             return 0.0, 0
-        count = len(losses) if self._sampled_rows or not losses else sum(len(each.numbers) for each in draws)
+        count = sum(len(each.numbers) for each in draws) if losses else 0
         return count * sum(losses) / max(1, len(losses)), count
 
     def scored(self, batch: Any) -> float:

@@ -116,7 +116,7 @@ def _descend(
 
 def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[Any]:
     data, chances = gradients.training_rows, None
-    if balances and not gradients.is_stream:
+    if balances:
         with suppress(BadInput):  # flags, or several labels a row
             labels = rows.labels_of(data, gradients.objective).long()
             chances = (labels >= 0) / labels[labels >= 0].bincount().clamp(min=FEWEST_BALANCED)[labels]

@@ -113,7 +113,7 @@ class Site:
     def _own_scores(self) -> OwnScores:
         setup, task = self.setup, self.setup.task
         gradients = None if setup.trial.own_loop else setup.gradients(self.model, setup.data(self.info), self.info)
-        withheld = gradients.judging_rows if gradients and not gradients.is_stream else None
+        withheld = gradients.judging_rows if gradients else None
         heldout = task.site_heldout(self.info) if task.has_site_heldout else None
         with evaluating(self.model):
             sets = (own_batches(each, setup.training) for each in (withheld, heldout))

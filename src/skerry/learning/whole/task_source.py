@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from skerry.data.batches import for_model, row_count
 from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
-from skerry.data.sifting import Drawn, numbered
+from skerry.data.sifting import Drawn
 from skerry.errors import BadInput
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
@@ -47,7 +47,7 @@ def task_fit(
         rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
         count = math.ceil(row_count(gradients.training_rows) / rows)
         drawn = (each for each, _ in draws(gradients.training_rows, rows, seed, chances))
-        some = map(gradients.usable, numbered(gradients.sample) if gradients.is_stream else islice(drawn, count))
+        some = map(gradients.usable, islice(drawn, count))
         steering = torch.from_numpy(gradients.cut.steering)
         unseen = gradients.usable(Drawn.of(gradients.judging_rows.dataset, steering[:: len(steering) // rows + 1]))
         return fit_of(
@@ -95,8 +95,7 @@ class TaskSource:
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
             self._chances = torch.tensor([*steering.worths, 0])[self._labels] if has_worths else None
-            sampled = gradients.sampled_draws()
-            self._batches = sampled or draws(gradients.training_rows, self._batch_rows, seed, self._chances)
+            self._batches = draws(gradients.training_rows, self._batch_rows, seed, self._chances)
             if rows < row_count(gradients.training_rows) and not self._is_balanced:
                 self._strata = Strata.of(gradients, self._model, self._batch_rows, self._visit)
         return count * self._batch_rows
@@ -119,8 +118,7 @@ class TaskSource:
         self._model.eval()
         with torch.no_grad():
             total, count = gradients.withheld_loss()
-        rows = sum(map(rows_in, gradients.sample)) or count
-        return Loss(total / count * rows, rows) if count else Loss()
+        return Loss(total, count) if count else Loss()
 
     def drawn_loss(self) -> Loss:
         """On rows that train, drawn by their worths, and the same until the next pass. No rows if it draws none so."""
@@ -150,7 +148,7 @@ class TaskSource:
     def _counted(self) -> dict[int, int]:
         """The rows that train, if all classes are to count alike. A task's own loss may see to that already."""
         gradients = self._gradients
-        if self._is_balanced and gradients.task.loss is None and not gradients.is_stream:
+        if self._is_balanced and gradients.task.loss is None:
             with suppress(BadInput):  # there are several labels a row
                 if gradients.objective.kind == "classes":
                     self._labels = labels_of(gradients.training_rows, gradients.objective).long()

@@ -3,14 +3,12 @@
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
-from itertools import islice
 from typing import Any
 
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention import keeper
 from skerry.learning.statistics.scales import UNJUDGED
-from skerry.trainer.feed import Feed
 from skerry.trainer.intake import Intake
 from skerry.trainer.loss_check import LossCheck
 from skerry.trainer.optimizers import OptimizerWatch
@@ -18,7 +16,6 @@ from skerry.trainer.own_loop import OwnLoop
 from skerry.trainer.private_model import private_model
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.trainee import Trainee
-from skerry.validation.sample import JUDGING_SHARE, MOST_JUDGING
 
 REFROZEN = (
     "the passes also train {}, which its loop has frozen. To hold a layer, freeze it in build_model(). If its outputs "
@@ -36,9 +33,6 @@ class GradientSource:
         self._gradients: TaskGradients | None = None
         self._check: LossCheck | None = None
         self._batches: Iterator[Any] = iter(())
-        self._loader: Any = ()
-        self._sampled: dict[str, Any] | None = None  # the feed's state after the sample's first batch
-        self._is_sampling = False
 
     def take_gradients(self, gradients: TaskGradients | None) -> None:
         self._gradients = gradients
@@ -54,7 +48,6 @@ class GradientSource:
 
     def batches(self, loader: Any) -> Iterator[Any]:
         """Those to train on."""
-        self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader))
         return self._batches
 
@@ -63,20 +56,14 @@ class GradientSource:
         if self.loop:
             keeper.see(self._trainee.model, batch)
             self._trainee.rows = self.loop.rows
-        if self._gradients and self._gradients.is_stream:
-            if not self._is_sampling:
-                self._is_sampling, self._sampled = True, self._trainee.feed.state_dict()
-            self._see(batch)
         return self._check.around(batch, self._trainee.steps) if self._check else nullcontext()
 
     def state_dict(self) -> dict[str, Any]:
         """What only training shows of a loop, and a program that is run again after the cutoff must still know."""
         bounds = self._watch.constraints.bounds
-        state = {"found": [bool(self._watch.rivalry), bool(bounds.found)], "is_lenient": bounds.is_lenient}
-        return state | {"sampled": self._sampled}
+        return {"found": [bool(self._watch.rivalry), bool(bounds.found)], "is_lenient": bounds.is_lenient}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._sampled = state["sampled"]
         has_rivals, has_constraints = state["found"]
         if has_rivals:
             self._watch.rivalry.note_found()
@@ -99,28 +86,4 @@ class GradientSource:
             reporter.problem = reporter.problem or REFROZEN.format(name)
         if not trainee.steps:
             self._intake.measure(self._batches)
-        self._sample_again()
         return self._gradients
-
-    def _see(self, batch: Any) -> None:
-        assert self._gradients
-        self._gradients.see(batch[1], self._bundle.plan.training.batch_size)  # after the rows' indexes
-
-    def _sample_again(self) -> None:
-        """From the same batches as before the restart, since earlier passes have trained on the others.
-
-        A task that has lost its place with its disk takes its first batches.
-        """
-        if self._is_sampling or not (self._gradients and self._gradients.is_stream):
-            return
-        self._is_sampling, feed, end = True, Feed(exact=self._trainee.feed.exact), self._trainee.feed.drawn
-        if (first := self._sampled) is not None:
-            feed.load_state_dict(first | {"drawn": first["drawn"] - 1, "drawn_in_pass": first["drawn_in_pass"] - 1})
-        else:
-            end = max(end, round(MOST_JUDGING / JUDGING_SHARE))
-        for batch in islice(feed.batches(self._loader), max(0, end - feed.drawn)):
-            if self._gradients.sample.is_complete:
-                break
-            self._reporter.report_if_due()
-            if not isinstance(batch, Exception):
-                self._see(batch)
