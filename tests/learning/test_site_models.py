@@ -140,8 +140,8 @@ def test_no_score_of_too_few_rows_is_given(tmp_path):
 def test_a_stream_has_rows_to_judge_by(tmp_path):
     more = """
 class Stream(torch.utils.data.IterableDataset):
-    def __len__(self): return 1000
-    def __iter__(self): return zip(*rows([0, 1], 2, SHIFT, 1000))
+    def __len__(self): return 20_000
+    def __iter__(self): return zip(*rows([0, 1], 2, SHIFT, 20_000))
 def site_data(site): return Stream()
 """
     site = Site(tmp_path, more=more)

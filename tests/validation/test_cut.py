@@ -237,7 +237,7 @@ def test_each_class_of_sorted_rows_trains_and_judges(counts, form):
         assert (judged >= np.array(counts) // 50).all()
 
 
-@pytest.mark.parametrize("kind", ["flag", "quantity", "batches", "windows"])
+@pytest.mark.parametrize("kind", ["flag", "quantity", "classes", "windows"])
 def test_a_rare_fault_in_one_stretch_trains(kind):
     is_fault = torch.zeros(6000)
     is_fault[2500:2550] = 1
@@ -248,7 +248,7 @@ def test_a_rare_fault_in_one_stretch_trains(kind):
     features = windows([6029])[0].tensors[0] if kind == "windows" else torch.randn(6000, 4)
     data = TensorDataset(features, labels.get(kind, is_fault.long()))
     for site in range(40):
-        cut = cut_of(data, 32 if kind == "batches" else 1, site=site)
+        cut = cut_of(data, site=site)
         assert is_fault[cut.untrained].sum() <= 25
 
 
