@@ -140,9 +140,7 @@ class TaskSource:
     def some_rows(self) -> Any:
         """A batch for the model, of the same rows each time."""
         gradients = self._gradients
-        drawn = gradients.sampled_draws() or draws(
-            gradients.training_rows, gradients.batching(TRIED_ROWS)[1], [0], None
-        )
+        drawn = draws(gradients.training_rows, gradients.batching(TRIED_ROWS)[1], [0], None)
         return for_model(gradients.usable(next(drawn)[0]), self._model)
 
     def _counted(self) -> dict[int, int]:
