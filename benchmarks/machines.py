@@ -5,9 +5,11 @@
     python -m benchmarks.machines summarise run                   # with every sites/NAME copied back
 
 Sites end by themselves once they have lingered. `skerry verify run` needs each site's state/shelf.db* to recompute the
-average; its checkpoints can stay behind.
+average; its checkpoints can stay behind. Each machine also samples the kernel's counters into run/samples, with `ss`
+of iproute2. `benchmarks.time_table` makes the tables of where the time went from those.
 """
 
+import itertools
 import shutil
 import sys
 import tempfile
@@ -19,7 +21,6 @@ import click
 
 from benchmarks.accuracy import gaps, stored_baseline
 from benchmarks.figures import passes_option, rate_option, round_trip_option
-from benchmarks.memory import watch_daemons
 from benchmarks.rehearsals import (
     FLEET,
     REAL_SIZE_FLEET,
@@ -29,6 +30,7 @@ from benchmarks.rehearsals import (
     with_passes,
     with_steps,
 )
+from benchmarks.samples import record_samples
 from skerry.cli.local import print_summary
 from skerry.cli.options import budget_option, seed_option, sites_option
 from skerry.cli.output import console
@@ -46,6 +48,7 @@ from skerry.rehearsal.rehearsal import conclude
 from skerry.verify import record
 
 OUTER_SHARE = 1 / 4
+REAL_TRAINING_S = 60.0
 
 folder_argument = click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
 
@@ -67,7 +70,9 @@ def main() -> None:
 @click.option("--task", help="In place of the reference workload.")
 @click.option("--align-time", type=parse_span, help="As under [merge].")
 @click.option("--turns", type=click.Choice(["auto", "whole", "sketch", "none"]), default="auto", help="As there.")
+@click.option("--cell-size", type=int, help="As there.")
 @click.option("--real-size", is_flag=True, help="The merge of 50M parameters, after a few steps.")
+@click.option("--apart", is_flag=True, help="Give each host sites of cells that work at different times.")
 @click.option("--duration", "duration_s", type=parse_duration, help="Shortens the training. The links stay as slow.")
 @click.option("--start-in", "start_in_s", type=parse_duration, default="90s", show_default=True)
 @click.option("--linger", "linger_s", type=parse_duration, default="2min", show_default=True)
@@ -84,7 +89,9 @@ def deal(
     task: str | None,
     align_time: Span | None,
     turns: str,
+    cell_size: int | None,
     real_size: bool,
+    apart: bool,
     duration_s: float | None,
     start_in_s: float,
     linger_s: float,
@@ -102,9 +109,16 @@ def deal(
     )
     align_time = align_time or fleet.merge.align_time
     merge = fleet.merge.model_copy(update={"linger_s": linger_s, "align_time": align_time, "turns": turns})
+    merge = merge.model_copy(update={"cell_size": cell_size}) if cell_size else merge
     fleet = replace(fleet, sites=tuple(dealt), run=run, merge=merge)
     plan, surveyed = surveyed_plan(fleet)
-    plan = with_passes(with_steps(plan, surveyed, REAL_SIZE_STEPS) if real_size else plan, passes)
+    if real_size:
+        plan = with_steps(plan, replace(surveyed, cores=surveyed.sites), REAL_SIZE_STEPS, least_s=REAL_TRAINING_S)
+    if apart:
+        hosts_of = dict(zip(itertools.chain(*plan.cells), itertools.cycle(hosts), strict=False))
+        moved = (replace(site, address=(hosts_of[index], first_port + index)) for index, site in enumerate(dealt))
+        fleet = replace(fleet, sites=tuple(moved))
+    plan = with_passes(plan, passes)
     plan = write_bundles(fleet, plan, folder.absolute(), start_in_s=start_in_s)
     click.echo(
         f"start_unix_s={plan.start_unix_s:.0f} cutoff_s={plan.cutoff_s:.0f} {plan.gossip} {plan.merge} {plan.align}"
@@ -130,7 +144,8 @@ def run(folder: Path, host: str, faults_path: Path | None, real_delay: bool, tra
 
     with tempfile.TemporaryDirectory() as scratch:
         ended = Path(scratch, "ended")
-        with Job(partial(watch_daemons, folder, until=ended)) as watcher:
+        names = [plan.sites[site].name for site in here]
+        with Job(partial(record_samples, folder, host, names, until=ended)) as watcher:
             peak_bytes = in_fork(run_sites)
             ended.touch()
             click.echo(f"peak_memory_bytes={peak_bytes} daemon_peak_bytes={watcher.result()}")

@@ -59,7 +59,7 @@ def main(hidden: int, duration: str, whole: bool) -> None:
         while any(node.poll() is None for node in nodes):
             for node, bundle in zip(nodes, bundles, strict=True):
                 with suppress(OSError, IndexError):  # it has ended
-                    now = Counter(daemon=_new_peak(node.pid), trainer=sum(map(_new_peak, _children(node.pid))))
+                    now = Counter(daemon=_new_peak(node.pid), trainer=sum(map(_new_peak, children(node.pid))))
                     snapshot = read_snapshot(bundle / "status.json")
                     by_phase[snapshot.site.phase if snapshot else "starting"] |= now
                     peaks |= now
@@ -75,7 +75,7 @@ def main(hidden: int, duration: str, whole: bool) -> None:
     click.echo(" ".join(f"{name}_MB={amount / 1e6:.0f}" for name, amount in figures.items()))
 
 
-def _children(pid: int) -> list[int]:
+def children(pid: int) -> list[int]:
     return [int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
 
 

@@ -34,7 +34,7 @@ def with_link(fleet: Fleet, rate_bytes_s: float | None, round_trip_s: float | No
     return dataclasses.replace(fleet, link=link, sites=tuple(dataclasses.replace(s, **rates) for s in fleet.sites))
 
 
-def with_steps(plan: Plan, surveyed: Survey, steps: int) -> Plan:
+def with_steps(plan: Plan, surveyed: Survey, steps: int, least_s: float = LEAST_TRAINING_S) -> Plan:
     """The same core and merge, after so many steps and their share of the gossip, in the time that those need here.
 
     What the other exchanges would have spent leaves the budget, so repairs get no extra.
@@ -42,7 +42,7 @@ def with_steps(plan: Plan, surveyed: Survey, steps: int) -> Plan:
     gossip = replace(plan.gossip, rounds=plan.gossip.rounds * steps // (plan.training.steps or DEFAULT_STEPS))
     planned_bytes, sent_bytes = (gossip_bytes(each, plan.link.packet_overhead_bytes) for each in (plan.gossip, gossip))
     gossip_s = 3 * sent_bytes / min(site.up_bytes_s for site in plan.sites)
-    cutoff_s = max(LEAST_TRAINING_S, gossip_s, HEADROOM * surveyed.training_s(steps))
+    cutoff_s = max(least_s, gossip_s, HEADROOM * surveyed.training_s(steps))
     return replace(
         plan,
         cutoff_s=cutoff_s,

@@ -169,6 +169,7 @@ These decide nothing, and hold for the commits that they name.
 - [design-review](design-review.md): Six reviews of the code's structure
 - [new-user-models](new-user-models.md): Two dozen tasks and loops, written as a new user would
 - [failing-cases](failing-cases.md): Users' cases that failed, and the tests that hold them
+- [where-the-time-goes](where-the-time-goes.md): Each phase of the merge at 600 sites and 50M parameters on real links, beside its limit
 - [real-size](real-size.md): One run of turns with 50M parameters, on 66 machines
 - [first-end-to-end](first-end-to-end.md): The figures of the first commit that ran end to end
 - [performance-0.2.1](performance-0.2.1.md): The figures of release 0.2.1

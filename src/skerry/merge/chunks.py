@@ -207,6 +207,8 @@ class Chunks:
         wrong = await self._offload(lambda: [key for key, each in chunks.items() if entry_of(each) != entries[key - 1]])
         if wrong:
             await store.drop(series, wrong)
+        else:
+            context.emit("chunks_fetched", bytes=size_bytes, has_lagged=download.is_lagging)
 
     async def _copy_known(self, series: str) -> None:
         wanted = self._indexes[series]
