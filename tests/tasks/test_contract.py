@@ -14,6 +14,7 @@ from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
+from skerry.tasks.conversion import measure_scales
 from skerry.tasks.data_check import loss_note
 from skerry.tasks.model import describe_run, initial_model
 from skerry.tasks.objective import Objective
@@ -205,3 +206,15 @@ def test_a_run_that_an_earlier_release_planned_goes_on_without_a_contract(tmp_pa
     monkeypatch.setattr("skerry.trainer.initial.load_task", lambda *_, **__: task_with(tmp_path, text))
     object.__setattr__(bundle, "plan", old)
     assert trained(task := site_task(bundle))[0] and task.kind == kind
+
+
+def test_a_margin_that_a_loss_subtracts_from_the_logits_is_no_target_to_scale_them_by(tmp_path):
+    text = """
+def build_model(): return nn.Sequential(nn.Linear(4, 2))
+def loss(model, batch): return F.cross_entropy(model(batch[0]) - 30.0 * F.one_hot(batch[1], 2), batch[1])
+"""
+    task = task_with(tmp_path, text + stating("Classes()"))
+    model, rows = initial_model(task, 0), task.site_data(SITE)
+    before = model(rows.features).detach()
+    measure_scales(model, task.loss, [(rows.features, rows.labels)] * 3)
+    torch.testing.assert_close(model(rows.features).detach(), before, rtol=0, atol=0.5)

@@ -103,8 +103,13 @@ def initial_model(
         layout = replace(layout, probe=make_probe(model, task.traced_loss, probe.example, probe.integers))
         release(model)
         load_state(convert(model, layout), state)
-    readings_of(model).has_real_targets = task.targets.real is not None
+    note_targets(task, model)
     return model
+
+
+def note_targets(task: Task, converted: nn.Module) -> None:
+    readings = readings_of(converted)
+    readings.has_real_targets, readings.has_logits = task.targets.real is not None, task.kind in ("classes", "flags")
 
 
 def _settle_kind(task: Task, model: nn.Module, sources: Iterable[Callable[[], Data | None]]) -> None:
@@ -324,7 +329,7 @@ def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Ca
         with suppress(BadInput), task.blamed("measuring the scales"), torch.random.fork_rng(devices=[]):
             if (data := read()) is not None:
                 trial = convert(copy.deepcopy(model), layout).train()
-                readings_of(trial).has_real_targets = task.targets.real is not None
+                note_targets(task, trial)
                 batches = (for_model(batch, model) for batch in islice(shuffled(data, 32, [0]), MEASURED_BATCHES))
                 measure_scales(trial, task.objective(model, data).loss, batches, adopt=False)
                 for scaler in scalers_of(trial):

@@ -36,6 +36,7 @@ class Readings:
         self.columns: dict[int, Columns] = {}
         self.codes = Moments.none(0)  # of the inputs that are no floats, such as a machine's type
         self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
+        self.has_logits = False  # the task predicts classes or flags, so no layer has targets to be scaled by
         self.measuring = False
         self.keeps_classes = False  # the model holds on to its parent's, so it must go on reading as that did
         self.is_far = False  # the last batch that it saw has a far value

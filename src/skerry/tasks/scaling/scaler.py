@@ -242,6 +242,7 @@ class OutputScaler(Scaler):
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
         is_watched = self.trained_batches < WATCHED_BATCHES or (self._has_target and self.measuring)
+        is_watched &= not self._readings.has_logits
         if is_watched or not self._is_identity:
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:
