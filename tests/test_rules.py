@@ -22,7 +22,6 @@ MAY_OPEN_A_BATCH = {
     "tasks/targets.py": "it reorders the rows of all parts alike",
     "learning/align/judged_rows.py": "it makes a Table's rows a Table again",
     "trainer/scoring.py": "likewise",
-    "trainer/aligning/loop_": "it makes a loop's batch a Dataset",
     "trainer/intake.py": "a task's batch follows its rows' numbers",
     "trainer/aligning/source.py": "likewise",
 }
@@ -37,7 +36,6 @@ MAY_WATCH = {
     "trainer/shadows.py": "it follows a loop's copies of the weights",
     "tasks/scaling/targets.py": "it still finds the targets of a last layer, until ranges are stated",
     "learning/retention/codes.py": "it still finds a model's codes, until real rows are kept",
-    "trainer/aligning/loop_": "it still watches a loop's loss",
 }
 
 

@@ -18,6 +18,7 @@ from skerry.tasks.conversion import convert, readings_of, scalers_of
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
 from skerry.trainer.tree import flatten, unflatten
+from tests.contracts import OTHER
 from tests.learning.fleet import Site, exchange, plan_for, play_round
 
 ROUNDS = 100
@@ -555,7 +556,7 @@ def test_doctor_sees_those_integers_too():
         return as_data(torch.utils.data.TensorDataset(*parts), "its rows")
 
     torch.manual_seed(0)
-    (judges := panel.Panel()).add(profiles := [profile_of(site, rows(site // 3))[1] for site in range(4)])
+    (judges := panel.Panel()).add(profiles := [profile_of(site, rows(site // 3), OTHER)[1] for site in range(4)])
     assert not judges.far_column(profiles[-1]) and judges.dwarfed_column(profiles[-1])
 
 

@@ -14,11 +14,12 @@ from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
-from skerry.tasks.conversion import measure_scales
+from skerry.tasks.conversion import measure_scales, readings_of
 from skerry.tasks.data_check import loss_note
 from skerry.tasks.model import describe_run, initial_model
 from skerry.tasks.objective import Objective
-from skerry.trainer.initial import site_task
+from skerry.trainer import jobs
+from skerry.trainer.initial import build_model, site_task
 from tests.contracts import printed_line, stating
 from tests.fleets import write_fleet
 from tests.tasks.test_valid_pytorch import HEAD, SITE, task_with, trained
@@ -218,3 +219,18 @@ def loss(model, batch): return F.cross_entropy(model(batch[0]) - 30.0 * F.one_ho
     before = model(rows.features).detach()
     measure_scales(model, task.loss, [(rows.features, rows.labels)] * 3)
     torch.testing.assert_close(model(rows.features).detach(), before, rtol=0, atol=0.5)
+
+
+def test_a_site_takes_neither_a_missing_target_nor_a_weight_for_a_far_reading(tmp_path, monkeypatch):
+    text = """
+def site_data(site): return X, X[:, :2].masked_fill(X[:, 2:] > 0.8, -9999), 1 + 1e6 * (X[:, 0] > 1.5)
+"""
+    contract = stating("Quantities(missing=-9999)", "split=lambda batch: batch[:2]")
+    (path := tmp_path / "task.py").write_text(HEAD + text + contract)
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    site = LoneSite(tmp_path, monkeypatch, path, steps=100)
+    monkeypatch.setattr(jobs, "build_model", lambda *_: model)
+    model, site.stop_at = build_model(site.bundle, site_task(site.bundle)), 20
+    readings = readings_of(model)
+    assert jobs.run_job("train", site.bundle) is None
+    assert {place: each.had_far.any() for place, each in readings.columns.items()} == {-2: False, -1: False}

@@ -13,6 +13,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, packed_codes, summed_up
 from skerry.tasks.loading import FleetInfo, Task
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.readings import Readings
 from skerry.trainer.proof import sampled
 from skerry.trainer.scoring import site_info
@@ -29,25 +30,27 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> None:
             raise BadInput(f"{bundle.name} trains no shared weight: {last.label.refused}. {when}")
     if bundle.name in bundle.plan.training.keep_outliers:
         return
-    readings, own = profile_of(bundle.index, data)
-    if len(own.parts) > 2:  # a tensor that nothing reads, such as timestamps, excludes no site
+    readings, own = profile_of(bundle.index, data, task.meaning)
+    if (
+        len(own.parts) > 2 and not task.contract.has_split
+    ):  # a tensor that nothing reads, such as timestamps, excludes no site
         unused = task.targets.unused(next(shuffled(data, 2, [0])))
         own = Profile(
             own.site, 1, {part: each for part, each in own.parts.items() if int(part) not in unused}, codes=own.codes
         )
     panel = Panel()
-    panel.add([own, *(profile_of(index, rows)[1] for index, rows in _others(bundle, task))])
+    panel.add([own, *(profile_of(index, rows, task.meaning)[1] for index, rows in _others(bundle, task))])
     with suppress(BadInput):
         fleet = FleetInfo(len(bundle.plan.sites), bundle.plan.seed)
         if len(panel.judges) < LEAST_JUDGES and (heldout := task.heldout(fleet)) is not None:
-            panel.add(profile_of(-1 - vote, heldout)[1] for vote in range(LEAST_JUDGES))
+            panel.add(profile_of(-1 - vote, heldout, task.meaning)[1] for vote in range(LEAST_JUDGES))
     if far := panel.far_column(own):
         reason = far_reason(readings.name(int(far[0]), far[1]), far[2])
         raise BadInput(f"{bundle.name} would train no shared weight: {reason}")
 
 
-def profile_of(site: int, data: Data) -> tuple[Readings, Profile]:
-    readings = Readings(sampled(data))
+def profile_of(site: int, data: Data, objective: Objective) -> tuple[Readings, Profile]:
+    readings = Readings(map(objective.readings, sampled(data)))
     parts, far = summed_up({str(at): (each.measures, each.measures.usual) for at, each in readings.columns.items()})
     return readings, Profile(site, 1, parts, far=far, codes=packed_codes(readings))
 

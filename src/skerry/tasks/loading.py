@@ -21,7 +21,7 @@ from torch.utils.data import IterableDataset, TensorDataset
 
 from skerry.data import agreement
 from skerry.data.batches import Data, Rows, as_data, for_model, shuffled, some_rows, unguarded
-from skerry.data.devices import is_device_error, on_host, tolerated
+from skerry.data.devices import on_host, tolerated
 from skerry.data.names import names_into
 from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
@@ -156,13 +156,7 @@ class Task:
                 model = self.build_model()
             if self.has_opaque_loss and self.loss:
                 raise unstated_refusal(self.loss, self.contract, model, for_model(batch, model), self.name)
-            try:
-                self._settle_kind(model, [batch], by_types=False)
-            except UnclearKind:
-                raise
-            except Exception as error:  # only the loop knows how to call this model
-                if is_device_error(error):
-                    raise
+            self._settle_kind(model, [batch], by_types=False)
         return self.meaning
 
     def _settle_kind(self, model: nn.Module, batches: Iterable[Any], *, by_types: bool) -> None:

@@ -57,6 +57,16 @@ class Objective:
     def targets(self, batch: Any) -> Tensor:
         return self.parts(batch).targets
 
+    def readings(self, batch: Any) -> Any:
+        """The batch as a site measures it: the model's inputs, and then the targets, with gaps for missing ones."""
+        is_as_written = not self.contract.has_split and self.contract.missing is None
+        if is_as_written or not (parts := self.contract.parts(batch)):
+            return batch
+        inputs = (each for each in leaves((parts.args, parts.kwargs)) if each is not parts.targets)
+        targets = self._as_usual(parts.targets)
+        is_whole = targets.is_floating_point() and not parts.targets.is_floating_point()  # so they are no readings
+        return *inputs, targets.nan_to_num(IGNORED).long() if is_whole else targets
+
     def outputs(self, model: nn.Module, parts: Parts) -> Tensor:
         with ranges_checked(model):
             outputs = widened(self.contract.scores(parts.run(model)))

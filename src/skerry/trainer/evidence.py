@@ -15,7 +15,8 @@ from skerry.validation.evidence import Judged, evidence_of
 
 
 def packed_evidence(bundle: Bundle, sets: Sequence[Judged], shipped: str) -> bytes:
-    labels = class_names(bundle.name, bundle.settings.columns)
+    form = bundle.plan.layout.form
+    labels = (form and form.outputs) or class_names(bundle.name, bundle.settings.columns)
     return evidence_of(sets, shipped, labels, evidence_bytes(bundle.plan, bundle.index)) if sets else b""
 
 

@@ -87,7 +87,7 @@ class Intake:
                 sample = [each for each in islice(batches, LEAST_BATCHES) if not isinstance(each, Exception)]
                 sample = sample if self._is_loop else [batch for _, batch in sample if batch is not None]
                 model.to(device_of(self._trainee.model))
-                self._met = layers_readings(model, self._objective_for(sample[0]).loss, sample)
+                self._met = layers_readings(model, self._objective_for(sample[0]), sample)
         return suit(self._met, scales)
 
     def _admitted(self, given: Any) -> Any:
@@ -100,7 +100,8 @@ class Intake:
                 return BadInput("all of its targets are outside training.target_range")
         self._far.see(batch)
         self._check_targets()
-        self._trainee.shocks.is_due |= readings_of(self._trainee.model).see(batch) and self._is_loop
+        readings = None if batch is None else self._far.targets.meaning().readings(batch)
+        self._trainee.shocks.is_due |= readings_of(self._trainee.model).see(readings) and self._is_loop
         return batch if self._is_loop else given
 
     def _check_compared_targets(self) -> None:

@@ -132,7 +132,7 @@ class Site:
             self.recipe.update(progress)
 
     def _next_batch(self) -> Any:
-        readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
+        readings_of(self.model).is_far = self._readings.see(self.objective.readings(batch := next(self._batches)))
         self._class_means.see(batch, self.objective)
         return for_model(batch, self.model)
 

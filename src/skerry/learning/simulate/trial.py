@@ -200,7 +200,7 @@ class Setup:
 
     def readings(self, data: Data) -> Readings:
         sample = islice(shuffled(data, min(MEASURED_ROWS, row_count(data)), [0]), 1)
-        return Readings(sample, has_real_targets=self.task.targets.real is not None)
+        return Readings(map(self.task.meaning.readings, sample), has_real_targets=self.task.targets.real is not None)
 
     def info(self, site: int) -> SiteInfo:
         if self.real:

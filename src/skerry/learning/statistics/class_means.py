@@ -46,20 +46,18 @@ class ClassMeans:
         """A batch that the contract cannot read is left out."""
         with tolerated():
             if self._is_suited and (labels := labels_in(batch, objective)) is not None:
-                self._see(batch, labels, objective.contract.place_of_targets(batch))
+                self._see(objective.readings(batch), labels)
 
-    def _see(self, batch: Any, labels: torch.Tensor, own_place: int | None) -> None:
+    def _see(self, batch: Any, labels: torch.Tensor) -> None:
         tensors, count = tensors_by_place(batch), labels.size(0)
-        inputs = {place: each for place, each in tensors.items() if place != own_place}
+        inputs = {place: each for place, each in tensors.items() if place != -1 or labels.numel() > count}
         if labels.numel() > count:  # their sum would hide a change in one
-            if own_place is None:
-                return self._give_up()
-            inputs[own_place], self._targets = tensors[own_place], labels.numel() // count
+            self._targets = labels.numel() // count
         parts = [(place, each.numel() // count, not each.is_floating_point()) for place, each in inputs.items()]
         self._parts, columns = self._parts or parts, sum(size for _, size, _ in parts)
         are_plain = all(_is_plain(each, count) for each in tensors.values())
         self._may_be_classes &= labels.numel() == count
-        self._may_be_quantities &= (labels if own_place is None else tensors[own_place]).is_floating_point()
+        self._may_be_quantities &= tensors[-1].is_floating_point()
         has_targets = self._may_be_classes or self._may_be_quantities
         if not (are_plain and has_targets and parts == self._parts and 0 < columns <= MOST_COLUMNS):
             return self._give_up()

@@ -11,21 +11,21 @@ from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.learning.statistics.panel import FAR_SPREADS, SMALLER_UNIT
 from skerry.tasks.conversion import scalers_of
-from skerry.tasks.objective import Loss
+from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.readings import Readings
 from skerry.tensors.scales import Scales, is_identity
 
 
-def layers_readings(model: nn.Module, loss: Loss, batches: Sequence[Any]) -> dict[str, Moments]:
+def layers_readings(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> dict[str, Moments]:
     """What the first and last layers of a spare model meet. Empty if raw features or targets reach none of them."""
     for scaler in (scalers := scalers_of(model.train())):
         scaler.measuring, scaler.follows_own = True, False
     for batch in batches:
         with tolerated(), torch.enable_grad(), torch.compiler.set_stance("force_eager"):
-            loss(model, for_model(batch, model))
+            objective.loss(model, for_model(batch, model))
     seen = [scaler for scaler in scalers if scaler.meter.all.mass.any()]
-    columns = Readings(batches).columns
+    columns = Readings(map(objective.readings, batches)).columns
     raw = {
         at == -1 and len(columns) > 1 for at, each in columns.items() if not is_identity(each.measures.usual.scales())
     }
