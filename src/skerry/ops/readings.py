@@ -31,9 +31,7 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> None:
     if bundle.name in bundle.plan.training.keep_outliers:
         return
     readings, own = profile_of(bundle.index, data, task.meaning)
-    if (
-        len(own.parts) > 2 and not task.contract.has_split
-    ):  # a tensor that nothing reads, such as timestamps, excludes no site
+    if len(own.parts) > 2 and not task.contract.has_split:  # an unread tensor, such as timestamps, excludes no site
         unused = task.targets.unused(next(shuffled(data, 2, [0])))
         own = Profile(
             own.site, 1, {part: each for part, each in own.parts.items() if int(part) not in unused}, codes=own.codes

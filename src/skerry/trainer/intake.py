@@ -14,7 +14,6 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.statistics.latecomers import layers_readings, suit
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
-from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.targets import FarTargets
@@ -34,7 +33,6 @@ class Intake:
 
     def __init__(self, bundle: Bundle, trainee: Trainee, loop: OwnLoop) -> None:
         self._bundle, self._trainee, self._loop = bundle, trainee, loop
-        self._objective: Objective | None = None
         self._sample: list[Any] | None = []
         self._is_loop = True
         self._met: dict[str, Moments] = {}  # see `suits`
@@ -45,12 +43,11 @@ class Intake:
         """A loop's."""
         return FarTargets(self._loop.task.targets)
 
-    def take_task(self, objective: Objective, far: FarTargets, *, unscaled: bool) -> None:
+    def take_task(self, far: FarTargets, *, unscaled: bool) -> None:
         """`far` has seen a sample of its rows."""
         self._far = far
         self._check_targets()
-        self._objective, self._sample = objective, None
-        self._is_loop = False
+        self._sample, self._is_loop = None, False
         self._trainee.vote(unscaled=unscaled)
 
     def recount(self, rows: int) -> None:
@@ -70,7 +67,7 @@ class Intake:
                     self._check_loop(sample)
             rows = batch if self._is_loop or isinstance(batch, Exception) else batch[1]
             if rows is not None and not isinstance(rows, Exception):
-                self._trainee.classes.see(rows, objective := self._objective_for(rows))
+                self._trainee.classes.see(rows, objective := self._far.targets.meaning())
                 self._trainee.class_means.see(rows, objective)
             yield batch
 
@@ -87,7 +84,7 @@ class Intake:
                 sample = [each for each in islice(batches, LEAST_BATCHES) if not isinstance(each, Exception)]
                 sample = sample if self._is_loop else [batch for _, batch in sample if batch is not None]
                 model.to(device_of(self._trainee.model))
-                self._met = layers_readings(model, self._objective_for(sample[0]), sample)
+                self._met = layers_readings(model, self._far.targets.meaning(), sample)
         return suit(self._met, scales)
 
     def _admitted(self, given: Any) -> Any:
@@ -115,17 +112,13 @@ class Intake:
         if self._far.are_many:
             raise self._far.refusal(self._bundle.name)
 
-    def _objective_for(self, batch: Any) -> Objective:
-        self._objective = self._objective or self._loop.task.objective_for(batch)
-        return self._objective
-
     def _check_loop(self, sample: list[Any]) -> None:
         """A loop may standardise its batches itself, and then its model meets no raw readings."""
         plan, task = self._bundle.plan, self._loop.task
         if not (plan.training.standardize and is_scaled(self._trainee.model)):
             return
         with random_state_kept():
-            model, objective = build_model(self._bundle, task), self._objective_for(sample[0])
+            model, objective = build_model(self._bundle, task), self._far.targets.meaning()
         try:
             unscaled = is_better_unscaled(task, model, objective, sample, trial_s(plan), in_loop=self._trainee.model)
         except BadInput:

@@ -112,7 +112,7 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
-        run.intake.take_task(objective, far, unscaled=unscaled)
+        run.intake.take_task(far, unscaled=unscaled)
         watch = RowWatch(data, rows)
         loader = partial(task_batches, data, watch, plan.training.batch_size, seed)
         for indexes, batch in run.batches(loader):
