@@ -49,6 +49,7 @@ class Survey:
     sites: int
     cores: float  # that the sites can have together
     rows: int = 0  # of the first site
+    has_own_loop: bool = False
 
     def plan(self, fleet: Fleet) -> Plan:
         return make_plan(fleet, self.layout, self.initial_digest, self.parent)
@@ -67,9 +68,10 @@ class Survey:
         return (steps * self.step_s + PASS_S * sites) / min(self.cores, sites / 2)
 
     def visit_s(self, batch_rows: int, sites: int, rows: int) -> float:
-        """And in a whole pass, where each takes up to that many rows."""
-        steps = PASS_STEPS + ROW_SHARE * min(rows, self.rows or rows) / batch_rows
-        each_s = steps * self.step_s + VISIT_S + CODING_S_A_VALUE * self.layout.size
+        """And in a whole pass, where each takes up to that many rows. A loop takes them in its usual steps."""
+        batch_s = STEP_OVERHEAD * max(self.step_s, LOOP_STEP_S) if self.has_own_loop else ROW_SHARE * self.step_s
+        rows_s = batch_s * min(rows, self.rows or rows) / batch_rows
+        each_s = PASS_STEPS * self.step_s + rows_s + VISIT_S + CODING_S_A_VALUE * self.layout.size
         return each_s * sites / min(self.cores, sites)
 
     def handover_s(self, sites: int) -> float:
@@ -127,7 +129,7 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
         step_s = time_batch_s(task, model.to(training_device()), data, objective, fleet.training.batch_size)
     if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:
         checked_headline(score(task, model, heldout), fleet.training.headline, task.name)
-    return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
+    return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows, own_loop)
 
 
 def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Predicts | None, real: TargetRange) -> dict[str, Any]:
