@@ -715,3 +715,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 - [The task states what it means](the-contract.md)
 - [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)
+- [Tests that failed on a crowded machine, and eased assertions](bug-tests-race-the-clock.md)

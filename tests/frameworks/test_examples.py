@@ -22,9 +22,10 @@ PUMPS, LOGS = EXAMPLES / "pumps", EXAMPLES / "logs"
 STEPS = 256
 
 
-def rehearsed(fleet, folder, program=None, faults=()):
+def rehearsed(fleet, folder, program=None, faults=(), steady=None):
     loop = ["--loop", shlex.join([sys.executable, str(program)]) + " {bundle} {index}"] if program else []
-    done = skerry("local", fleet, "--out", folder / "run", "--faults", write_faults(folder, *faults), *loop)
+    options = "--out", folder / "run", "--faults", write_faults(folder, *faults), *loop
+    done = skerry("local", fleet, *options, steady=steady)
     assert done.returncode == 0, done.stderr
     sites = RunRecord(folder / "run").sites
     manifest = read_manifest(sites[0].final_path)
@@ -51,7 +52,7 @@ def pumps_outputs(site):
 
 def test_lightning_trains_and_anneals_by_epochs_and_resumes_after_a_kill(tmp_path):
     kill = {"kind": "kill", "sites": [1], "at": "checkpoint", "lasts": "1s"}
-    sites = rehearsed(PUMPS, tmp_path, PUMPS / "with_lightning.py", [kill])
+    sites = rehearsed(PUMPS, tmp_path, PUMPS / "with_lightning.py", [kill], "patient_clock 7")  # its imports take 7 s
     pumps_outputs(sites[0])
     assert sites[1].named("resumed")
     plan = Bundle.open(sites[0].folder).plan
@@ -60,8 +61,8 @@ def test_lightning_trains_and_anneals_by_epochs_and_resumes_after_a_kill(tmp_pat
         assert_holds_final(torch.load(site.folder / "net.pt"), site)
         rates = scalars(max(site.folder.glob("lightning_logs/*")), "rate")
         assert rates == sorted(rates, reverse=True) and rates[-1] == cosine[-1]
-        assert len({*rates}) > 1 or site is sites[1]  # which may be back only for the last epoch
-        for each in events(max(site.folder.glob("lightning_logs/*")), "rate"):  # but must not jump to it
+        assert len({*rates}) > 1
+        for each in events(max(site.folder.glob("lightning_logs/*")), "rate"):  # and none comes early
             assert cosine.index(each.value) / 5 < (each.wall_time - plan.start_unix_s) / plan.cutoff_s + 2 / STEPS
 
 

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import tomli_w
 
@@ -11,6 +12,7 @@ from skerry.verify.verify import verify
 from tests.fleets import write_fleet
 
 SKERRY = [sys.executable, "-m", "skerry"]
+STEADY = [sys.executable, Path(__file__).with_name("steady.py")]
 
 
 def can_shape_links():
@@ -23,15 +25,17 @@ def write_faults(folder, *faults):
     return folder / "faults.toml"
 
 
-def skerry(*arguments):
-    return subprocess.run([*SKERRY, *map(str, arguments)], capture_output=True, text=True, timeout=600)
+def skerry(*arguments, steady=None):
+    """`steady` names one of the changes in steady.py, and its arguments."""
+    command = [*STEADY, steady] if steady else SKERRY
+    return subprocess.run([*command, *map(str, arguments)], capture_output=True, text=True, timeout=600)
 
 
 class Rehearsal:
-    def __init__(self, folder, faults=(), options=(), **fleet):
+    def __init__(self, folder, faults=(), options=(), steady=None, **fleet):
         self.out = folder / "out"
         files = write_fleet(folder, **fleet), "--faults", write_faults(folder, *faults)
-        self.process = skerry("local", *files, "--out", self.out, "--json", *options)
+        self.process = skerry("local", *files, "--out", self.out, "--json", *options, steady=steady)
         assert self.process.stdout, self.process.stderr
         self.summary = json.loads(self.process.stdout)
         self.record = RunRecord(self.out)

@@ -8,7 +8,6 @@ import pytest
 import torch
 from safetensors.torch import load_file, save_file
 
-from skerry.tensors.files import read_manifest
 from skerry.verify.verify import verify
 from tests.rehearsal.rehearsals import Rehearsal, failed
 
@@ -81,7 +80,7 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     command = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(path)]) + " {index} " + trainer
     kill = {"kind": "kill", "sites": [1], "at": "checkpoint", "lasts": "1s"}
     fleet = {"sites": 4, "run": {"task": str(path)}, "training": {"steps": 256, "init_from": str(parent)}}
-    run = Rehearsal(tmp_path, [kill], ["--loop", command] * (trainer != "task"), **fleet)
+    run = Rehearsal(tmp_path, [kill], ["--loop", command] * (trainer != "task"), "patient_clock 4", **fleet)
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
     before = recalls(task, parent)
     for name in ("average", "final"):
@@ -93,8 +92,4 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     assert check.status != "failed" and (
         check.status == "not checked" or "made rows have checked class 1" in check.detail
     )
-    new = recalls(task, average := run.out / "sites/site-0/average.safetensors")[3]
-    steps = {each.site: each.steps for each in read_manifest(average).contributors}
-    if 80 < new <= 90 and steps.pop("site-1") < 32 <= min(steps.values()):
-        pytest.xfail("the killed site has hardly trained, and keeps its weight: tests/learning/test_stale_site.py")
-    assert new > 90
+    assert recalls(task, run.out / "sites/site-0/average.safetensors")[3] > 90

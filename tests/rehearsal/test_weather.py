@@ -2,6 +2,11 @@
 
 import pytest
 
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from skerry.fleet.config import load_fleet
+from skerry.planning.planner import make_plan
+from skerry.tasks.model import describe_run
 from tests.rehearsal.rehearsals import Rehearsal, can_shape_links, failed
 
 needs_kernel = pytest.mark.skipif(not can_shape_links(), reason="needs user namespaces, iproute2 and nftables")
@@ -9,6 +14,18 @@ needs_kernel = pytest.mark.skipif(not can_shape_links(), reason="needs user name
 
 def times(run, kind, action):
     return [fault.time for fault in run.record.faults if (fault.kind, fault.action) == (kind, action)]
+
+
+def simulated_majority_finishes(path, within_s):
+    """From the split on, in virtual time, which a busy machine does not slow."""
+    stated = load_fleet(path)
+    plan = make_plan(stated, *describe_run(stated))
+    with simulate(plan, seed=1) as fleet:
+        fleet.run_for(plan.cutoff_s - 3)
+        trouble = Trouble(fleet)
+        trouble.isolate([4, 5], range(4))
+        trouble.cut_one_way(6, range(7), outgoing=True, firewall=False)
+        return fleet.run_until(lambda: all(fleet.events("finished", site) for site in range(4)), within_s)
 
 
 @pytest.mark.parametrize(
@@ -19,15 +36,16 @@ def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tm
     when = {"at": "cutoff-3s", "lasts": f"{40 + align_s}s"}
     split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], **when}
     mute = {"kind": "cut_off", "one_way": True, "sites": [6], **when}
-    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7, merge={"align": bool(align_s)})
+    fleet = {"sites": 7, "merge": {"align": bool(align_s)}}
+    run = Rehearsal(tmp_path, [split, mute], ["--links", links], steady="faults_outlast_the_majority", **fleet)
     assert run.process.returncode == 0, run.process.stderr
     if align_s:
-        assert run.record.plan.align.expected_s <= align_s
         assert run.summary["correction"]["best_pass"] > 0
     assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
     healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))
     finished_early = [site.named("finished")[0]["time"] < healed_unix_s for site in run.record.sites]
     assert finished_early == [True] * 4 + [False] * 3
+    assert simulated_majority_finishes(tmp_path / "fleet.toml", within_s=40 + align_s)
     assert not failed(run.out)
 
 

@@ -27,9 +27,10 @@ def test_the_fleet_learns_while_a_member_restarts_and_an_owner_is_wiped(tmp_path
         {"kind": "kill", "sites": [RESTARTED], "at": "visit_sent", "lasts": "1s"},
         {"kind": "kill", "sites": [WIPED], "at": "visit_stepped", "lasts": "1s", "disk": "empty"},
     ]
-    run = Rehearsal(tmp_path, faults, loop if by == "loop" else [], sites=SITES, duration="60s", **FLEET)
+    options = loop if by == "loop" else []
+    run = Rehearsal(tmp_path, faults, options, steady="all_whole_passes", sites=SITES, duration="60s", **FLEET)
     assert run.process.returncode == 0, run.process.stderr
-    assert run.summary["contributors"] == SITES and not failed(run.out)
+    assert run.summary["contributors"] == SITES and not failed(run.out) and not run.summary["cut_short"]
     assert run.summary["score"]["accuracy"] > run.summary["average_score"]["accuracy"] + 15
     card = run.summary["scorecard"]
     assert card["classes"] and all(each["false_alarms"] and each["pr_auc"] for each in card["classes"])

@@ -47,7 +47,8 @@ def test_the_sound_sites_get_their_model_and_the_flipped_one_is_named(tmp_path, 
     (path := tmp_path / "task.py").write_text(TASK)
     (loop := tmp_path / "loop.py").write_text(LOOP)
     options = ["--loop", shlex.join([sys.executable, str(loop), str(path)]) + " {index}"] * (trainer == "loop")
-    run = Rehearsal(tmp_path, (), options, sites=sites, run={"task": str(path)}, merge={"turns": turns, "cell_size": 4})
+    fleet = {"sites": sites, "run": {"task": str(path)}, "merge": {"turns": turns, "cell_size": 4}}
+    run = Rehearsal(tmp_path, (), options, steady="all_whole_passes", **fleet)
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
     assert run.summary["score"]["r2"] > 97
     card = run.summary["scorecard"]

@@ -40,7 +40,7 @@ MOST_PASSES = 48
 TASK = Path(__file__).with_name("task.py")
 
 FORKS = multiprocessing.get_context("forkserver")
-FORKS.set_forkserver_preload(["skerry.trainer.jobs", "torch._dynamo"])
+FORKS.set_forkserver_preload(["skerry.trainer.jobs", "skerry.daemon.supervisor", "torch._dynamo", "pytest", __name__])
 
 
 def running_fleet(
