@@ -143,6 +143,8 @@ Each file records one design decision or one bug: the problem, every option that
 | [storage](storage.md) | Votes and pieces are kept in SQLite, with checksums | Current |
 | [stored-formats](stored-formats.md) | Stored records gain fields without changing their digests | Current |
 | [bundles](bundles.md) | Each site has one folder, run after run | Current |
+| [one-task](one-task.md) | The run's task is the version that was provisioned last, and a stale site adds nothing | Current |
+| [last-resort-weights](last-resort-weights.md) | Unjudged or outdated weights are contributed only if no neighbour has better ones | Current |
 | [month-two](month-two.md) | What the second run needs: a missing parent, retired keys and old runs | Current |
 | [input](input.md) | A unit is accepted only if it has one likely meaning | Current |
 | [observer](observer.md) | The observer asks every site directly | Current |

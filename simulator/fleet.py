@@ -7,7 +7,7 @@ import asyncio
 import gc
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any, Literal, NamedTuple, TypeVar
 from unittest import mock
@@ -28,14 +28,16 @@ from simulator.stand_ins import (
     true_length,
 )
 from simulator.transport import SimulatedTransport
+from skerry.cell.run_task import RunTask
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
 from skerry.daemon.site import Site
 from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import Flaw, Manifest
 from skerry.formats.messages import Gossip, Order
 from skerry.formats.plan import Plan
+from skerry.formats.task_version import TaskVersion
 from skerry.tensors.state import State
 from skerry.waiting import Signal, race, until
 
@@ -77,6 +79,9 @@ class Machine:
     trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
     trainer_fault: TrainerFault | None = None
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
+    task: TaskVersion | None = None  # in its bundle
+    trained_on: TaskVersion | None = None  # if all of its steps were on that version
+    flaw: Flaw = Flaw.NONE  # of its weights
     slowness: float = 1.0  # of its arithmetic in whole passes
     incarnation: "Incarnation | None" = None  # while a process runs
     failure: str | None = None  # why its last process gave up
@@ -106,6 +111,10 @@ class Incarnation:
         )
         learner.are_batches_bad = lambda: machine.trainer_fault == "bad batches"
         learner.annals = fleet.annals
+        learner.label = lambda trained: replace(
+            trained, task=machine.trained_on.digest if machine.trained_on else "", flaw=machine.flaw, doubt="flawed"
+        )
+        self.task = RunTask(machine.task)
         host = Host(
             self.transport,
             self.control_db,
@@ -116,6 +125,7 @@ class Incarnation:
             _offload,
             self._emit,
             _is_genuine,
+            task=self.task,
         )
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
@@ -155,14 +165,14 @@ class Incarnation:
         machine = self._machine
 
         def is_down() -> bool:
-            return machine.trainer_fault in ("fails", "hangs")
+            return machine.trainer_fault in ("fails", "hangs") or self.task.is_stale
 
         while True:
             if is_down():
                 losing = self.learner.lose_trainer(hangs=machine.trainer_fault == "hangs")
-                await race(losing, until(lambda: not is_down(), self.trainer_changed))
+                await race(losing, until(lambda: not is_down(), self.trainer_changed, self.task.changed))
             else:
-                await race(self._run_trainer(), until(is_down, self.trainer_changed))
+                await race(self._run_trainer(), until(is_down, self.trainer_changed, self.task.changed))
 
     async def _run_trainer(self) -> None:
         await self.learner.start_trainer(self._machine.trainer_start_s)

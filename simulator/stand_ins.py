@@ -165,6 +165,7 @@ class StandInLearner:
 
     make_desk: Callable[[], Desk]
     are_batches_bad: Callable[[], bool]
+    label: Callable[[Trained], Trained]
     annals: Annals
 
     def __init__(
@@ -207,7 +208,7 @@ class StandInLearner:
             raise NothingToContribute("its trainer is broken")
         with suppress(OSError):
             await self._disk.put({CHECKPOINT: b"%d" % self._steps})
-        return self._trained(self._steps)
+        return self.label(self._trained(self._steps))
 
     async def checkpoint(self, steps: int) -> Trained | None:
         await asyncio.sleep(self._freeze_s)
@@ -257,7 +258,7 @@ class StandInTrainer:
     """Says the planned number of bytes in each exchange. While `behind`, it asks for as many as it can get."""
 
     gossips = has_trained = True
-    patience_s = 1.0
+    patience_s, task = 1.0, ""
 
     def __init__(self, plan: Plan, is_behind: Callable[[], bool]) -> None:
         self._is_behind = is_behind

@@ -22,7 +22,7 @@ PLAN.sites, PLAN.budget = [SimpleNamespace(budget_bytes=10**6)] * 4, BudgetPlan(
 class Site:
     """A relay's trainer, peers, clock and meter in one. Its clock leaps to each round, and never to the cutoff."""
 
-    patience_s, cutoff_s = 1.0, PLAN.cutoff_s
+    patience_s, cutoff_s, task = 1.0, PLAN.cutoff_s, ""
 
     def __init__(self, index, fleet):
         self.index, self.fleet = index, fleet

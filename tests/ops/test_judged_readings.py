@@ -6,8 +6,8 @@ import pytest
 import torch
 
 from skerry.daemon.checkpoints import Checkpoints
+from skerry.formats.manifest import Flaw
 from skerry.learning.statistics.scales import LEAST_BATCHES
-from skerry.merge.learner import NothingToContribute
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from tests.daemon.test_own_disk import learner_of
@@ -85,7 +85,7 @@ def test_a_site_whose_readings_are_still_far_keeps_its_steps_and_its_refusal(run
 
 
 @pytest.mark.parametrize("steps", [8, 40])
-def test_no_checkpoint_contributes_raw_readings_that_nobody_has_judged(run, steps):
+def test_no_checkpoint_passes_for_sound_with_raw_readings_that_nobody_has_judged(run, steps):
     """A trainer that is restarted while it is cut off writes none at the cutoff."""
     bundle = run.bundle("north")
     bundle.state_dir.mkdir()
@@ -97,8 +97,8 @@ def test_no_checkpoint_contributes_raw_readings_that_nobody_has_judged(run, step
         model(1e6 + 1e5 * torch.randn(32, 3))
         trainee.mixer.after_step(trainee.steps / 1000)
     Checkpoints.of(bundle).write(trainee.capture(steps / 1000))
-    with pytest.raises(NothingToContribute, match="never compared"):
-        asyncio.run(learner_of(bundle).freeze())
+    trained = asyncio.run(learner_of(bundle).freeze())
+    assert trained.flaw is Flaw.UNJUDGED and "never compared" in trained.doubt
 
 
 FAULTS_AFTER_PROVISIONING = """

@@ -4,7 +4,6 @@ import asyncio
 import dataclasses
 import json
 import shutil
-from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -18,7 +17,6 @@ from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.statistics.scales import UNJUDGED
-from skerry.merge.learner import NothingToContribute
 from skerry.ops.salvage import plan_salvage
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.files import read_manifest, write_state
@@ -26,6 +24,7 @@ from skerry.tensors.scales import fold
 from skerry.trainer.aligning.judging import judge
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
+from skerry.verify.use import notes
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_pinning import edit, pass_time, start_node  # noqa: F401
 from tests.trainer.sites import wait_until
@@ -134,26 +133,25 @@ def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
     assert {each.site: each.steps for each in contributors} == {name: n for n, name in enumerate(SITES, 1)}
 
 
-@pytest.mark.parametrize(
-    ("refused", "contributors", "contributes"),
-    [(UNJUDGED, 0, True), (None, 0, True), (UNJUDGED, 3, False), (UNJUDGED, None, False), ("far readings", 0, False)],
-)
-def test_sites_that_never_met_are_salvaged_if_that_left_no_model(project, refused, contributors, contributes):
-    async def at_once(*_):
-        pass
-
+def test_sites_that_never_met_are_salvaged_although_their_run_has_no_manifest(project):
+    """One stopped before the cutoff and two after it. The readings of the fourth were refused."""
+    project.add("merge", 'align = false\ngrace = "1 min"')
     project.provision()
-    with (bundle := project.bundle("north")).occupy():
-        weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
-        label = Label(steps=5, weight=100, typical_weight=100, behind=bool(refused), refused=refused, doubted=UNJUDGED)
-        Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
-        event = {"time": 1, "event": "started" if contributors is None else "manifest", "contributors": contributors}
-        bundle.events_path.write_text(json.dumps(event) + "\n")
-    salvage(project)
-    trainer = SimpleNamespace(wait_for=at_once, patience_s=1)
-    outcome = nullcontext() if contributes else pytest.raises(NothingToContribute, match=refused)
-    with (bundle := project.bundle("north")).occupy(), outcome:
-        assert asyncio.run(FolderLearner(bundle, trainer, unheard).freeze()).steps == 5
+    for name, refused in zip(SITES, (None, UNJUDGED, UNJUDGED, "far readings"), strict=True):
+        with (bundle := project.bundle(name)).occupy():
+            weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
+            label = Label(
+                steps=5, weight=100, typical_weight=100, behind=bool(refused), refused=refused, doubted=UNJUDGED
+            )
+            Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
+    salvage(project, start="in 1 s")
+    for name in SITES:
+        project.start(name)
+    assert project.await_event("north", "manifest")["contributors"] == 3
+    project.await_event("north", "finished")
+    manifest = read_manifest(project.bundle("north").final_path)
+    assert [(each.site, each.reason) for each in manifest.excluded] == [("west", "far readings")]
+    assert "never compared" in " ".join(notes(manifest))
 
 
 def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):

@@ -67,7 +67,12 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
         "told",
         "budget",
     }
-    assert {check["name"] for check in checks if check["status"] == "passed"} == {"file", "average", "correction"}
+    assert {check["name"] for check in checks if check["status"] == "passed"} == {
+        "file",
+        "average",
+        "correction",
+        "task",
+    }
     assert list(verdict["unseen"]) == ["away"] and not manifest.cut_short
     assert verdict["notes"] == ([] if manifest.corrections else [f"The final model is the average: {NO_GAIN}."])
     fleet = skerry_json("status", project.observer)

@@ -9,6 +9,7 @@ from random import Random
 
 from skerry.budget.account import Account
 from skerry.cell.excuses import Excuses
+from skerry.cell.run_task import RunTask
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
@@ -33,6 +34,7 @@ class Context:
     tasks: Background
     emit: Emit
     excuses: Excuses = field(default_factory=Excuses, compare=False)
+    task: RunTask = field(default_factory=RunTask, compare=False)
 
     @cached_property
     def members(self) -> tuple[int, ...]:

@@ -14,8 +14,14 @@ from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
 from skerry.ops.overlay import CONFIG_FILE
-from skerry.ops.provision import observer_folder, present_run, provision, relay_folder, site_folder
+from skerry.ops.provision import observer_folder, present_run, provision, provisioned_task, relay_folder, site_folder
 from skerry.ops.run_records import Record, authority_folder, last_record
+
+MENDED = (
+    "The task has changed from version {} to {}, so every site needs its new bundle. Once one site has it, the others "
+    "add nothing to the model until they have it too. If the edit is not for this run, undo it and provision again."
+)
+KEPT = " Sites keep what they have learned. If the model is now to learn something else, give the run a new name."
 
 
 @click.command("provision")
@@ -32,9 +38,11 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     fleet = load_fleet(fleet_path)
     import_torch()
     earlier, record = last_record(fleet), present_run(fleet, out)
+    plan, before = record.plan, provisioned_task(out, record.plan)
     provision(fleet, record, out, replace)
-    plan = record.plan
     print_provisioned(fleet, plan, out, as_json)
+    if before and (after := provisioned_task(out, plan)) and after.digest != before.digest:
+        click.echo(MENDED.format(before.digest, after.digest) + KEPT * record.may_have_begun, err=True)
     warn_of_change(earlier, plan)
     if plan.start_unix_s + plan.cutoff_s < time.time():
         click.echo("This run is past its cutoff. To train afresh, give it a new name in the fleet file.", err=True)

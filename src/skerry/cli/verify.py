@@ -28,14 +28,15 @@ _RIVALS = {
 @click.command()
 @click.argument("path", type=click.Path(path_type=Path))
 @click.option("--promises", "only_promises", is_flag=True, help="Exit with 0 even if the model is of no use.")
+@click.option("--mended", is_flag=True, help="No edit of the task during this run changed what the model is to learn.")
 @json_option
-def command(path: Path, only_promises: bool, as_json: bool) -> None:
+def command(path: Path, only_promises: bool, mended: bool, as_json: bool) -> None:
     """Check a final model or an average, print its manifest, and judge whether it is of use.
 
     Given the folder that `local` or `fetch` wrote, also recompute both models and check each promise. Exits with 1 if
     a check fails; what the folder holds no evidence for is "not checked".
     """
-    verdict = verify(path)
+    verdict = verify(path, is_mend_accepted=mended)
     if as_json:
         print_json(verdict)
     else:

@@ -65,6 +65,8 @@ class Label(Struct, frozen=True, kw_only=True):
     own_scores: OwnScores | None = None
     class_means: bytes = b""
     unmoved: str = ""  # see `learning.resting.Unmoved`
+    task: str = ""  # the digest of the version that its trainer had
+    earlier_steps: int = 0  # those of its steps that were on another one
     version: int = CHECKPOINT_VERSION
 
 
@@ -80,8 +82,9 @@ class Damaged(Exception):
 
 
 class Checkpoints:
-    def __init__(self, folder: Path, emit: Emit = unheard, stamp: str | None = None) -> None:
+    def __init__(self, folder: Path, emit: Emit = unheard, stamp: str | None = None, task: str = "") -> None:
         """By default, they are those of the run that the site's folder says its state belongs to."""
+        self.task = task  # the digest of the version that this process has
         if stamp is None:
             stamp = owners.state.stamp if (owners := read_owners(folder.parent.parent, "")) else ""
         self._folder, self._emit, self._stamp = folder, emit, stamp
@@ -89,7 +92,7 @@ class Checkpoints:
 
     @classmethod
     def of(cls, bundle: Bundle, emit: Emit = unheard) -> Self:
-        return cls(StateFolder(bundle.state_dir).checkpoints, emit, bundle.stamp)
+        return cls(StateFolder(bundle.state_dir).checkpoints, emit, bundle.stamp, bundle.task_digest)
 
     def write(self, checkpoint: Checkpoint) -> None:
         """Returns once the checkpoint would survive a power cut. Raises `OSError` on a full disk."""

@@ -36,6 +36,7 @@ from skerry.daemon.site import NO_MODEL, Site
 from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
+from skerry.daemon.task_watch import TaskWatch
 from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, NO_MODEL_STATUS, BadInput, exit_status, shareable
 from skerry.fleet.bundle import Bundle
@@ -98,7 +99,9 @@ class Daemon:
         log = stack.enter_context(closing(EventLog(bundle.events_path, bundle.name)))
         self._status_writer = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
         self.emit = self._status_writer.emit
-        self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report)
+        self._task_watch = watch = TaskWatch(bundle)
+        self.task = watch.task
+        self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report, watch)
         control_db, piece_db = self._disks = [self._open(path, stack) for path in (folder.control_db, folder.piece_db)]
         records = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.generations.name}")
         identity = with_earlier_retirements(Identity.load(bundle.identity_dir), records)
@@ -128,6 +131,7 @@ class Daemon:
             is_genuine=lambda order: is_signed(order, _observers_generation(transport.generations)),
             is_for_this_run=lambda order: is_signed(order, FIRST_GENERATION),
             provisioned_unix_s=written_unix_s,
+            task=self.task,
         )
         site = Site(plan, index, host)
         self.site: Site = site
@@ -170,7 +174,8 @@ class Daemon:
         site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._status_writer.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
             tasks.spawn(chore)
-        tasks.spawn(self.trainer.awake_s.run())
+        for chore in (self.trainer.awake_s.run(), self.trainer.keep_to_task(), self._task_watch.run()):
+            tasks.spawn(chore)
         tasks.spawn(self.parent.obtain(self.site.caught_up))
         for disk in self._disks:
             tasks.spawn(disk.failure())
@@ -225,7 +230,7 @@ class Daemon:
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:
-            return pulse(self.site.recorded_bytes(peer), await self.parent.stock())
+            return pulse(self.site.recorded_bytes(peer), await self.parent.stock(), self.task.own)
         ledger = self.site.account.ledger
 
         def spares(amount: int) -> bool:

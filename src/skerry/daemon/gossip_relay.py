@@ -42,6 +42,10 @@ class Trainer(Protocol):
     def has_trained(self) -> bool: ...
 
     @property
+    def task(self) -> str:
+        """The digest of its version of the task. Only trainers with the same one gossip."""
+
+    @property
     def behind(self) -> bool:
         """Whether it needs to fetch its peers' model, out of schedule."""
 
@@ -82,7 +86,7 @@ class GossipRelay:
                 self._trainer.gossips or self._trainer.has_trained
             ):  # so that a late peer does not wait for its model
                 return msgspec.msgpack.encode(self._index)
-            if not self._may_gossip():
+            if not self._may_gossip() or message.task != self._trainer.task:
                 return None
             self._end(key)
             if len(self._following) >= MOST_FOLLOWING:
@@ -141,11 +145,11 @@ class GossipRelay:
             return
         exchange = next(self._exchanges)
         try:
-            said = await self._trainer.say(exchange, round, None, opening=True)
+            task, said = self._trainer.task, await self._trainer.say(exchange, round, None, opening=True)
             for turn in range(MESSAGES):
-                if said is None or (heard := await self._ask(peer, Gossip(round, turn, said))) is None:
+                if said is None or (heard := await self._ask(peer, Gossip(round, turn, said, task))) is None:
                     return
-                said = await self._trainer.say(exchange, round, heard, opening=False)
+                task, said = "", await self._trainer.say(exchange, round, heard, opening=False)
         finally:
             self._trainer.drop(exchange)
 

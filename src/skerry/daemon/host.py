@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
+from skerry.cell.run_task import RunTask
 from skerry.formats.events import Emit
 from skerry.formats.messages import Order
 from skerry.merge.learner import Learner, Offload
@@ -27,3 +28,4 @@ class Host:
     )  # checks an order's signature, and that its key is not retired
     is_for_this_run: Callable[[Order], bool] = lambda _: True  # only the signature
     provisioned_unix_s: float = -math.inf  # no right clock says an earlier time
+    task: RunTask = field(default_factory=RunTask)  # the host keeps its own version current, and its trainer to it

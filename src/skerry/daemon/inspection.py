@@ -13,6 +13,7 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.traits import Traits
 from skerry.formats.deflated import inflate
 from skerry.formats.messages import Inspect
+from skerry.formats.task_version import TaskVersion
 from skerry.formats.withheld import Withheld
 from skerry.net.transport import Unreachable
 
@@ -37,6 +38,7 @@ class Pulse(Struct, frozen=True, array_like=True):
     torch_version: str
     asker_spent_bytes: int | None = None  # the most that the asking site may have sent, if a member of its cell answers
     parent: ParentStock | None = None
+    task: TaskVersion | None = None  # the one in its bundle
 
 
 def torch_version() -> str:
@@ -44,8 +46,12 @@ def torch_version() -> str:
     return version("torch").partition("+")[0]
 
 
-def pulse(asker_spent_bytes: int | None = None, parent: ParentStock | None = None) -> bytes:
-    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, parent))
+def pulse(
+    asker_spent_bytes: int | None = None, parent: ParentStock | None = None, task: TaskVersion | None = None
+) -> bytes:
+    return msgspec.msgpack.encode(
+        Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, parent, task)
+    )
 
 
 def answer_inspection(

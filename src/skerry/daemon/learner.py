@@ -2,21 +2,19 @@
 
 import asyncio
 from contextlib import suppress
+from dataclasses import replace
 from statistics import median_low
-
-from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.daemon.desk import SiteDesk
-from skerry.daemon.event_log import read_events
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
 from skerry.errors import BadInput
-from skerry.fleet.bundle import EVENTS_FILE, PLAN_FILE, Bundle, file_digest
+from skerry.fleet.bundle import PLAN_FILE, Bundle, file_digest
 from skerry.formats.events import Emit
-from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
+from skerry.formats.manifest import STILL_TO_ALIGN, Flaw, Manifest
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import SitePlan
 from skerry.formats.status import Waiting
@@ -30,6 +28,7 @@ from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
 from skerry.waiting import now
 
+BEHIND = "it started late or lost its disk, and had not caught up at the cutoff"
 INITIAL_POLL_S = 0.5
 FIRST_DERIVING_S, LONGEST_DERIVING_S = 2.0, 300.0  # pauses before attempts
 
@@ -74,14 +73,12 @@ class FolderLearner:
         if checkpoint is None or checkpoint.label.steps == 0:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
-        if label.doubted and label.refused in (None, label.doubted) and await self._had_no_contributor():
-            label = replace(label, refused=None, doubted=None, behind=label.behind and not label.refused)
-        if label.refused:
+        if label.refused not in (None, label.doubted):
             raise NothingToContribute(label.refused)
-        if label.behind:
-            raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
+        if label.behind and not label.refused:  # a refusal marks it as behind too
+            return replace(self._trained(checkpoint), flaw=Flaw.BEHIND, doubt=BEHIND)
         if label.doubted:
-            raise NothingToContribute(label.doubted)
+            return replace(self._trained(checkpoint), flaw=Flaw.UNJUDGED, doubt=label.doubted)
         return self._trained(checkpoint)
 
     async def checkpoint(self, steps: int) -> Trained | None:
@@ -120,15 +117,6 @@ class FolderLearner:
                 plan = await patiently_in_thread(lambda: read_plan(folder / PLAN_FILE))
                 return [plan.sites[index] for index in stuck.gone if plan.digest == stuck.plan]
         return []
-
-    async def _had_no_contributor(self) -> bool:
-        """Of the stuck run. Sites that nobody judged are then all there is, and contribute as without gossip."""
-        if (folder := self._bundle.salvaged_state_dir) is None:
-            return False
-        with suppress(OSError):
-            events = await patiently_in_thread(lambda: list(read_events(folder.with_name(EVENTS_FILE))))
-            return any(each["event"] == "manifest" and each.get("contributors") == 0 for each in events)
-        return False
 
     async def _last_checkpoint(self) -> Checkpoint | None:
         """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""
@@ -210,6 +198,8 @@ class FolderLearner:
             label.own_scores,
             label.class_means,
             unmoved=label.unmoved,
+            task=label.task,
+            earlier_steps=label.earlier_steps,
         )
 
 

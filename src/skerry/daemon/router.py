@@ -83,7 +83,7 @@ class Router:
             case RollCall() | Roster():
                 concerned = []
             case _ if (
-                isinstance(request, m.Gossip | m.PullParent | m.Relay | AlignRequest | VisitRequest)
+                isinstance(request, m.Gossip | m.PullParent | m.AskFlaw | m.Relay | AlignRequest | VisitRequest)
                 and peer != OBSERVER
             ):
                 return
@@ -131,6 +131,8 @@ class Router:
                 self._merge.commit.hear(request)
             case m.AskOpinion():
                 return self._merge.commit.decide.opinion(request.site)
+            case m.AskFlaw():
+                return await self._merge.commit.store.fitness.answer(request)
             case _ if isinstance(request, AlignRequest) and self._merge.align:
                 return await self._merge.align.answer(peer, request)
             case _ if isinstance(request, VisitRequest) and self._visits:
@@ -171,7 +173,7 @@ def _purpose(peer: int, request: m.Request) -> Purpose:
             return Purpose.EARLIER_RUN
         case m.Keep() | m.Hold() | m.Announce():
             return Purpose.STORE
-        case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion():
+        case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion() | m.AskFlaw():
             return Purpose.DECIDE
         case _:
             return Purpose.UPKEEP

@@ -13,6 +13,7 @@ from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
+from skerry.cell.task_news import TaskNews
 from skerry.cell.voter import Voter
 from skerry.daemon.host import Host
 from skerry.daemon.linger import Linger
@@ -52,7 +53,10 @@ class Site:
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
         )
         self.clock = RunClock(plan, len(topology.members(index)), host.wall_clock, host.provisioned_unix_s)
-        self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
+        self._context = Context(
+            plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit, task=host.task
+        )
+        self._task_news = TaskNews(self._context, host.control_db)
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
         self.order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
@@ -83,7 +87,7 @@ class Site:
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
         await asyncio.gather(self.account.open(), self._voter.open(), self.order.open(self._host.is_for_this_run))
-        await asyncio.gather(self._merge.open(), self._prepaid.open())
+        await asyncio.gather(self._merge.open(), self._prepaid.open(), self._task_news.open())
         self._host.emit("started")
         try:
             await self._restarts.pause(self.account.ledger)
@@ -127,6 +131,8 @@ class Site:
             cut_short=self.manifest.cut_short if self.manifest else self._merge.cut_short(),
             withheld=self.manifest.withheld if self.manifest else None,
             no_gain=bool(self.manifest and self.manifest.has_no_gain),
+            task=self._host.task.own_digest,
+            run_task=self._host.task.digest,
         )
 
     async def _answer_itself(self, peer: int, request: Request) -> object:
@@ -135,6 +141,7 @@ class Site:
     async def _live(self) -> None:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
         self._tasks.spawn(self.order.keep_spreading())
+        self._tasks.spawn(self._task_news.run())
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())

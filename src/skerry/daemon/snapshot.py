@@ -1,5 +1,6 @@
 """`status.json`: all that a site says about itself at one moment."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any, Literal
@@ -60,6 +61,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     skip_cause: str | None = None  # of the first
     data_notes: tuple[str, ...] = ()  # which rows and files `read_rows` left out
     readiness: Readiness = "ready"  # once it has steps
+    program: str = ""  # the digest of its main file, if it is a loop of the user's own
 
     @property
     def skips(self) -> str | None:
@@ -134,6 +136,18 @@ def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) 
     found += by_traits({x.site.site: msgspec.msgpack.decode(x.traits, type=Traits) for x in snapshots if x.traits})
     found += (*by_errors(card), *by_accuracy(card)) if card else ()
     return tuple(sorted({each.site: each for each in reversed(found)}.values(), key=lambda each: each.site))
+
+
+def other_programs(snapshots: Iterable[Snapshot]) -> dict[str, str]:
+    """Warnings by site. Loops may differ on purpose, so only one that `files` lists is part of the task's version."""
+    programs = {each.site.site: each.trainer.program for each in snapshots if each.trainer.program}
+    usual = max(counts := Counter(programs.values()), key=counts.__getitem__, default="")
+    example = next((site for site, program in programs.items() if program == usual), "")
+    warning = (
+        f"its own loop is another program than that of {example}, and may train for another task. "
+        "To hold all sites to one loop, list it in `files` under [run]"
+    )
+    return {site: warning for site, program in programs.items() if program != usual}
 
 
 def _excluded(sealed: Manifest | None, reports: Iterable[Snapshot]) -> set[str]:

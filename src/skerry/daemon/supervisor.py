@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from skerry import linux
+from skerry.cell.run_task import RunTask
 from skerry.daemon.daemon import Daemon, run_daemon
 from skerry.daemon.site_model import ensure_site_model
 from skerry.daemon.trainer_server import AWAY
@@ -15,7 +16,7 @@ from skerry.errors import BadInput, QuotingError, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.site_model import SiteModel
 from skerry.net.link_emulator import EmulatedLink
-from skerry.waiting import race
+from skerry.waiting import race, until
 
 FIRST_RETRY_S = 1.0
 LONGEST_RETRY_S, LONGEST_RETRY_SHARE = 1800.0, 1 / 32  # of the training time
@@ -54,6 +55,8 @@ class Supervisor:
     async def run(self, daemon: Daemon) -> None:
         await race(self._keep_training(daemon), daemon.site.finished.wait())
         await daemon.site.finished.wait()
+        if daemon.task.is_stale:  # its scores would be of another task
+            return
         if not daemon.folder.score.exists() and (failure := await self.worker("score", daemon.bundle)):
             daemon.emit("score_failed", problem=failure.problem)
         daemon.snapshot()  # which logs the score
@@ -73,14 +76,15 @@ class Supervisor:
         """Nobody is there to restart a trainer. Past the cutoff, a run that does not align needs only initial weights.
 
         Only a task that is wrong from the first start ends the site. Data may yet be mounted, and a disk be cleared.
+        A stale site starts only a first trainer, which derives the initial weights. The next waits for a new bundle.
         """
-        plan, site, trainer = daemon.bundle.plan, daemon.site, daemon.trainer
+        plan, site, trainer, task = daemon.bundle.plan, daemon.site, daemon.trainer, daemon.task
         longest_s = max(FIRST_RETRY_S, min(LONGEST_RETRY_S, LONGEST_RETRY_SHARE * plan.cutoff_s))
         fatal_causes = ("task",) if self.waits_for_data else ("task", "data")
         retry_s, most_timeouts = FIRST_RETRY_S, HUNG_AFTER_TIMEOUTS
         await daemon.parent.is_here.wait()
         while True:
-            began_s = time.monotonic()
+            began_s, had = time.monotonic(), (task.own_digest, task.digest)
             if failure := await self._train(daemon, most_timeouts):
                 most_timeouts *= 2 if failure is HUNG else 1  # it may only be slow
                 if failure.cause in fatal_causes and not daemon.folder.joined.exists():
@@ -88,7 +92,10 @@ class Supervisor:
                 trainer.record_failure(failure.problem)
             if time.monotonic() - began_s > LONGEST_RETRY_S:
                 retry_s = FIRST_RETRY_S
-            await asyncio.sleep(min(retry_s, MERGE_RETRY_S + max(0, site.clock.cutoff_s - site.clock.elapsed_s())))
+            pause_s = min(retry_s, MERGE_RETRY_S + max(0, site.clock.cutoff_s - site.clock.elapsed_s()))
+            if await until(partial(_has_changed, task, had), task.changed, timeout_s=pause_s):
+                retry_s = FIRST_RETRY_S
+            await until(lambda: not task.is_stale, task.changed)
             retry_s = min(2 * retry_s, longest_s)
             past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= site.clock.cutoff_s
             is_over = (past_cutoff and not plan.align) or trainer.status.state == "done"
@@ -120,3 +127,7 @@ class Supervisor:
             trainer.has_process = trainer.is_idle = False
             job.cancel()
             await asyncio.wait([job])
+
+
+def _has_changed(task: RunTask, had: tuple[str, str]) -> bool:
+    return (task.own_digest, task.digest) != had

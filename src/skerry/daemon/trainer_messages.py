@@ -16,10 +16,12 @@ LENGTH = struct.Struct("!Q")
 
 
 class Attach(Struct, tag=True):
-    """Answered with `Welcome` or `Failed`."""
+    """Answered with `Welcome`, `Outdated` or `Failed`."""
 
     plan: str  # its digest
     version: int = LINK_VERSION
+    task: str = ""  # the digest of the version that it has loaded
+    program: str = ""  # that of its main file, if it is a loop of the user's own
 
 
 class Report(Struct, tag=True):
@@ -68,6 +70,12 @@ class Stop(Struct, tag=True):
     """Checkpoint and leave."""
 
 
+class Outdated(Struct, tag=True):
+    """Checkpoint and leave, since the task that you have loaded is not the run's."""
+
+    reason: str
+
+
 class Finished(Struct, tag=True):
     """The final model is on disk."""
 
@@ -80,7 +88,7 @@ class Failed(Struct, tag=True):
 
 
 FromTrainer = Attach | Report | Event | Said | Offer
-FromDaemon = Welcome | Clock | Turn | Drop | Stop | Finished | Failed | Order
+FromDaemon = Welcome | Clock | Turn | Drop | Stop | Outdated | Finished | Failed | Order
 
 
 def frame(message: FromTrainer | FromDaemon) -> bytes:

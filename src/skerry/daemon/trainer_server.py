@@ -2,6 +2,9 @@
 
 A trainer runs the user's code, so it may fail, hang or vanish at any moment. Every wait on it here has a bound, and the
 server keeps the last that it heard, so that a site's status can say what happened.
+
+Only a trainer that has loaded the run's version of the task is attached. All that a site computes from its rows comes
+this way, so that one rule keeps a stale site out of gossip, the passes and the seal.
 """
 
 import asyncio
@@ -12,14 +15,17 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from skerry.cell.run_task import RunTask
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
+from skerry.daemon.task_watch import TaskWatch
 from skerry.errors import RunFailed
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
+from skerry.formats.task_version import task_problem
 from skerry.formats.withheld import Withheld
 from skerry.merge.align.trainer_port import Errand, Offer, TrainerPort
-from skerry.waiting import AwakeClock, Signal, until
+from skerry.waiting import AwakeClock, Signal, change, until
 
 ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
 WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
@@ -38,7 +44,16 @@ _OF_TRAINING = ("exchanges", "rollbacks", "loss", "drift", "accuracy", "score", 
 
 
 class TrainerServer:
-    def __init__(self, plan: Plan, emit: Emit, last_status: TrainerStatus, on_report: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        emit: Emit,
+        last_status: TrainerStatus,
+        on_report: Callable[[], None],
+        watch: TaskWatch | None = None,
+    ) -> None:
+        self._watch, self._run_task = watch, watch.task if watch else RunTask()
+        self.task = ""  # the digest of the version that the last trainer had loaded
         self.visits = 0  # how many trainers have attached
         self.dismissed = False
         self.awake_s = AwakeClock(TICK_S, lambda: time.monotonic())  # a trainer sleeps with its machine
@@ -78,6 +93,8 @@ class TrainerServer:
     def is_lost(self) -> bool:
         """A trainer that is busy starting is not, however long it takes. Any other trouble must have lasted a while."""
         state, silent_s = self.status.state, self.awake_s() - self._heard_at_s
+        if self._run_task.is_stale:
+            return True
         if state in AWAY and self.has_process:
             return False
         if state == "stalled":
@@ -173,12 +190,24 @@ class TrainerServer:
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """One connection. The newest trainer wins: it holds the folder's lock, so any older one is dead."""
         try:
-            if await _receive(reader) != messages.Attach(self._plan.digest):
+            hello = await _receive(reader)
+            if not isinstance(hello, messages.Attach) or (hello.plan, hello.version) != (
+                self._plan.digest,
+                messages.LINK_VERSION,
+            ):
                 writer.write(messages.frame(messages.Failed("it belongs to another run or version. Stop it first")))
                 return
+            if self._watch:
+                await self._watch.look()
+            if refusal := self._refusal(hello.task):
+                writer.write(messages.frame(refusal))
+                return
+            self.task, self._status = hello.task, replace(self._status, program=hello.program)
             self._attach(writer)
-            while self._trainer is writer:
-                self._handle(await _receive(reader))
+            while True:  # one that was sent away still logs its last checkpoint
+                message = await _receive(reader)
+                if self._trainer is writer or isinstance(message, messages.Event):
+                    self._handle(message)
         except (asyncio.IncompleteReadError, ConnectionError):
             if self._trainer is writer:
                 self._detach()
@@ -186,6 +215,23 @@ class TrainerServer:
             pass  # the daemon is ending, and Python 3.11 prints a traceback for a handler that ends cancelled
         finally:
             writer.close()
+
+    async def keep_to_task(self) -> None:
+        """Sends a trainer away as soon as its version is no longer the run's."""
+        while True:
+            await change(self._run_task.changed)
+            if self.attached and (refusal := self._refusal(self.task)):
+                self._send(refusal)
+                if self._status.state != "done":
+                    self._update(replace(self._status, state="stopped"))
+                self._detach()
+
+    def _refusal(self, loaded: str) -> messages.Outdated | None:
+        if problem := task_problem(self._run_task.own_digest, self._run_task.digest):
+            return messages.Outdated(problem)
+        if loaded != self._run_task.digest and self._watch:
+            return messages.Outdated("its task was mended after this program had loaded it. Start the program again")
+        return None
 
     def hang_up(self) -> None:
         if (trainer := self._trainer) is not None:
@@ -223,7 +269,7 @@ class TrainerServer:
                     self._first_failed_at_s = math.inf
                 elif status.state == "failed":  # no supervisor records this for a program with its own loop
                     self._note_failure()
-                names = ("problem", "skip_cause", *(() if status.state == "training" else _OF_TRAINING))
+                names = ("problem", "skip_cause", "program", *(() if status.state == "training" else _OF_TRAINING))
                 kept = {name: getattr(status, name) or getattr(before, name) for name in names}
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()

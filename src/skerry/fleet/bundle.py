@@ -38,11 +38,12 @@ from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
 from skerry.fleet.state_owner import SITE_MODEL_FILE as SITE_MODEL_FILE
 from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
 from skerry.fleet.succession import is_restored_copy, make_way
-from skerry.fleet.task_folder import keep_only
+from skerry.fleet.task_folder import installed_digest, keep_only
 from skerry.formats.documents import Versioned, read_file, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.formats.target_range import TargetRange
+from skerry.formats.task_version import TaskVersion
 from skerry.linux import try_lock
 from skerry.storage.files import write_atomically
 from skerry.storage.spare_room import keep_or_give_up_room
@@ -117,7 +118,17 @@ class Settings(Struct, frozen=True, kw_only=True):
     target_range: TargetRange = None
     other_files: dict[str, str] = {}  # the digests of those that an operator may edit, by their names
     carries_parent: bool = False  # `provision` has put PARENT_FILE here
+    revision: int = 0  # see `TaskVersion`; 0 up to 0.12.0
+    installed_task: str = ""  # the digest of the package that has the task, if that is a module's name
     checksum: str | None = None  # None up to 0.9.0
+
+    @property
+    def task_version(self) -> TaskVersion | None:
+        """None where a task's files are not listed: in a rehearsal, and before version 3."""
+        if self.task.endswith(".py") and not self.task_files:
+            return None
+        content = msgspec.json.encode((self.task, self.task_files or {}, self.installed_task), order="sorted")
+        return TaskVersion(self.revision or round(self.written_unix_s), blake3(content).hexdigest(6))
 
     def encode(self) -> bytes:
         as_read = msgspec.json.decode(msgspec.json.encode(self), type=Settings)  # 8 and 8.0 have other checksums
@@ -147,6 +158,7 @@ class Bundle:
         self.addresses = settings.addresses or read_json(path / ADDRESSES_FILE, list[tuple[str, int]], _COPY_AGAIN)
         self.data = settings.data
         self.task = str(path / settings.task) if settings.task.endswith(".py") else settings.task
+        self.task_digest = version.digest if (version := settings.task_version) else ""
         self.identity_dir = path / IDENTITY_DIR
         self.state_dir = path / STATE_DIR
         self.events_path = path / EVENTS_FILE
@@ -180,6 +192,15 @@ class Bundle:
             raise BadInput(f"{self.path} was provisioned without its task. Provision again, and {_COPY_AGAIN}")
         if self.settings.task_files and not self._has_checked_task:
             keep_only(self.path / TASK_DIR, self.settings.task_files, self.path / UNLISTED_DIR)
+        if (
+            self.settings.installed_task
+            and not self._has_checked_task
+            and installed_digest(self.task) != self.settings.installed_task
+        ):
+            raise BadInput(
+                f"the package of the task {self.task} is missing here, or is not the one that was provisioned. "
+                "Install the same version on every site and where you provision, and provision again if it has changed"
+            )
         self._has_checked_task = True
 
     @property

@@ -3,6 +3,7 @@
 A bundle is copied over the last one, so its folder never loses a file, and Python may prefer an old one to a new one.
 """
 
+import importlib.util
 import logging
 import sys
 import tempfile
@@ -11,6 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from skerry.errors import BadInput
@@ -23,6 +25,55 @@ BYTECODE_DIR = "__pycache__"
 
 def content_digest(content: bytes) -> str:
     return blake3(content).hexdigest(16)
+
+
+def installed_digest(module: str) -> str:
+    """Of all Python files of the package that a task's module is installed in. Empty if there is none, or ours."""
+    package = module.partition(".")[0]
+    if package == "skerry" or (spec := importlib.util.find_spec(package)) is None:  # releases are compared anyway
+        return ""
+    folders = map(Path, spec.submodule_search_locations or ())
+    files = {str(path.relative_to(folder)): path for folder in folders for path in folder.rglob("*.py")}
+    files = files or ({"": Path(spec.origin)} if spec.origin and spec.has_location else {})
+    digests = {name: content_digest(with_unix_line_ends(path.read_bytes())) for name, path in files.items()}
+    return content_digest(msgspec.json.encode(digests, order="sorted"))
+
+
+def with_unix_line_ends(source: bytes) -> bytes:
+    """Python reads both kinds alike, so an editor or a checkout that changes them makes no new version of a task."""
+    return source.replace(b"\r\n", b"\n")
+
+
+def first_altered(folder: Path, listed: Mapping[str, str]) -> Path | None:
+    """`listed` has each file's digest."""
+    paths = ((folder / name, digest) for name, digest in listed.items())
+    return next(
+        (path for path, digest in paths if not path.is_file() or content_digest(path.read_bytes()) != digest), None
+    )
+
+
+def program_digest() -> str:
+    """Of the file that this process runs. Empty if that is skerry's, or if there is none."""
+    main = sys.modules["__main__"]
+    path = Path(getattr(main, "__file__", ""))
+    is_ours = (main.__package__ or "").partition(".")[0] == "skerry"
+    return content_digest(with_unix_line_ends(path.read_bytes()))[:12] if path.is_file() and not is_ours else ""
+
+
+def check_namesakes(listed: Mapping[str, str]) -> None:
+    """A loop may lie outside its bundle, and import the task's modules from beside itself. Libraries do not count."""
+    for name, module in list(sys.modules.items()):
+        if not isinstance(file := getattr(module, "__dict__", {}).get("__file__"), str):
+            continue
+        path, stem = Path(file), name.replace(".", "/")
+        names = [path.name] if name == "__main__" else [f"{stem}.py", f"{stem}/__init__.py"]
+        is_library = name.partition(".")[0] in sys.stdlib_module_names or "site-packages" in path.parts
+        for own in (each for each in names if each in listed and not is_library):
+            if listed[own] not in map(content_digest, (source := path.read_bytes(), with_unix_line_ends(source))):
+                raise BadInput(
+                    f"this program has loaded {path}, which differs from the {own} that was provisioned. "
+                    "Use the one in the bundle's task/. To change it, edit it where you provision, and provision again"
+                )
 
 
 def unlisted(folder: Path, listed: Iterable[str]) -> Iterator[Path]:
@@ -50,13 +101,11 @@ def set_aside(strays: Iterable[Path], folder: Path, aside: Path) -> None:
 
 
 def keep_only(folder: Path, listed: Mapping[str, str], aside: Path) -> None:
-    """`listed` has each file's digest."""
-    for name, digest in listed.items():
-        if not (folder / name).is_file() or content_digest((folder / name).read_bytes()) != digest:
-            raise BadInput(
-                f"{folder / name} is missing, or is not the file that was provisioned. Copy the bundle again. "
-                "To change the task, edit it where you provision, and provision again"
-            )
+    if altered := first_altered(folder, listed):
+        raise BadInput(
+            f"{altered} is missing, or is not the file that was provisioned. Copy the bundle again. "
+            "To change the task, edit it where you provision, and provision again"
+        )
     if not (strays := list(unlisted(folder, listed))):
         return
     names = (getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values()))

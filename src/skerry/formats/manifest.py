@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from enum import IntEnum
 from itertools import zip_longest
 from typing import Literal
 
@@ -16,6 +17,7 @@ from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, UNNAMED, FleetMi
 from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
+from skerry.formats.task_version import TaskVersion
 from skerry.formats.traces import OwnScores
 
 MANIFEST_VERSION = 3
@@ -38,6 +40,16 @@ class Correction(Struct, frozen=True, omit_defaults=True):
 STILL_TO_ALIGN = Correction("", 0, 0, None, None)
 
 
+class Flaw(IntEnum):
+    """Of a site's weights, from the least to the worst. They are contributed only if no neighbour has better ones."""
+
+    NONE = 0
+    UNJUDGED = 1  # its raw readings were never compared with another site's
+    EARLIER_TASK = 2  # none of its steps were on the run's version of the task
+    BEHIND = 3  # it has heard of a model that was trained for much longer
+    NO_WEIGHTS = 4  # that it may contribute
+
+
 class Record(Struct, frozen=True, array_like=True, tag=0):
     """A frozen contribution. `keepers` are the peers that held its bytes when it was proposed."""
 
@@ -52,6 +64,9 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     own_scores: OwnScores | None = None
     class_means: bytes = b""  # see `formats.class_means`
     unmoved: str = ""
+    task: TaskVersion | None = None  # the run's, as far as the site knew
+    earlier_steps: int = 0  # those of its steps that were on another version
+    flaw: Flaw = Flaw.NONE
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -78,6 +93,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     refused: Candidate | None = None  # these two are as in the manifest
     is_unjudged: bool = False
     is_idle: bool = False
+    task: str = ""  # the digest of the version by which the sites judged
 
     @property
     def site(self) -> int:
@@ -93,6 +109,8 @@ class Contributor(Struct, frozen=True):
     correction: str | None = None  # in version 2, the id of one of the manifest's corrections
     left_out: int = 0  # rows whose targets are outside `target_range`
     unmoved: str = ""  # bits for the tensors that it trains and had yet to move, or has frozen: `resting.Unmoved`
+    earlier_steps: int = 0  # those of its steps that were on an earlier version of the task than the average's
+    flaw: str = ""  # the name of a `Flaw`, if no site near it had better weights
 
 
 class Excluded(Struct, frozen=True):
@@ -130,6 +148,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     taught: Taught = Taught()
     unlike_parent: str = ""  # why the run's initial weights were not scored as the parent
     is_idle: bool = False  # whole passes learned nothing
+    task: str = ""  # the digest of the run's version of the task; empty in a rehearsal, and up to 0.12.0
+    average_task: str = ""  # that of the average, if the task was mended afterwards
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -173,8 +193,11 @@ def average_manifest(
     records = [decision for decision in decisions if isinstance(decision, Record)]
     records = [replace(r, correction=None) if r.correction == STILL_TO_ALIGN else r for r in records]
     traced = {names[d.site]: d.traced for d in decisions if isinstance(d, Exclusion) and d.traced}
+    newest = max((r.task for r in records if r.task), default=None)
+    task = newest.digest if newest else ""
     return Manifest(
         stage="average",
+        task=task,
         run=plan.name,
         plan=plan.digest,
         parent=plan.parent,
@@ -192,6 +215,8 @@ def average_manifest(
                 r.correction.id if r.correction else None,
                 r.left_out,
                 r.unmoved,
+                r.steps if r.task and r.task.digest != task else r.earlier_steps,
+                r.flaw.name.lower() if r.flaw else "",
             )
             for r in records
         ),
@@ -249,6 +274,8 @@ def final_manifest(
         corrections=(described(seal.correction, *losses),) if seal.correction else (),
         refused=described(seal.refused) if seal.refused else None,
         is_unjudged=seal.is_unjudged,
+        task=seal.task or average.task,
+        average_task=average.task if seal.task not in ("", average.task) else "",
         cut_short=seal.cut_short,
         is_falling=seal.is_falling,
         is_idle=seal.is_idle,

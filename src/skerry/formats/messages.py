@@ -7,8 +7,9 @@ from msgspec import Meta, Struct
 
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.align_messages import AlignRequest
-from skerry.formats.manifest import Decision, Record, Seal
+from skerry.formats.manifest import Decision, Flaw, Record, Seal
 from skerry.formats.plan import OBSERVER
+from skerry.formats.task_version import TaskVersion
 from skerry.formats.traces import Traces
 from skerry.formats.visit_messages import Fetch, VisitRequest
 from skerry.formats.withheld import Withheld
@@ -78,6 +79,7 @@ class Standing(Message, frozen=True):
     sealed: bool = False  # it has the final model too
     silent: tuple[Count, ...] = ()  # the few members of its cell that it cannot reach, which other cells need not try
     leaving: bool = False  # its cell may soon have no quorum
+    task: TaskVersion | None = None  # the newest that it has heard of
 
 
 class Hello(Message, frozen=True, tag=0):
@@ -135,6 +137,16 @@ class Opinion(Message, frozen=True):
     third_of: bytes | None = None  # the digest of a contribution whose site has sent the member all of its third
     pressed: bool = False  # to wait any longer would make the rest miss the run's deadline
     at_fault: bool = False  # from the site itself: it has not stored for a reason of its own
+
+
+class AskFlaw(Message, frozen=True, tag=90):
+    """Are your weights fit for the average? Answered with `Flawed`, which may be held for `hold_s`."""
+
+    hold_s: Seconds
+
+
+class Flawed(Message, frozen=True):
+    flaw: Flaw | None  # None if it does not know yet
 
 
 class Keep(Message, frozen=True, tag=8):
@@ -202,6 +214,7 @@ class Gossip(Message, frozen=True, tag=10):
     round: int
     turn: int
     payload: bytes
+    task: str = ""  # in an opening: the digest of the sender's
 
 
 class Inspect(Message, frozen=True, tag=11):
@@ -271,6 +284,7 @@ class Assess(Message, frozen=True, tag=13):
     hold_s: Seconds
     heard: tuple[Count, ...] = ()  # by cell, of how many sites the proposer has sums. A relay sends none of fewer
     barred: tuple[Count, ...] = ()  # as surveys have told
+    task: str = ""  # the digest of the version to score by
 
 
 class Barred(Message, frozen=True, tag=70):
@@ -335,6 +349,7 @@ Request = (
     | Learn
     | Announce
     | AskOpinion
+    | AskFlaw
     | Keep
     | Hold
     | Pull

@@ -44,6 +44,8 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     withheld: WithheldScores | None = None  # the final manifest's
     no_gain: bool = False  # the seal kept the average, since no correction showed a gain
     site_model: SiteModel | None = None  # with `personalise`, once that has ended
+    task: str = ""  # the digest of the version in its bundle; empty if those files were altered
+    run_task: str = ""  # that of the newest version that it has heard of
 
 
 def as_ordered(plan: Plan, sites: Iterable[SiteStatus]) -> Plan:

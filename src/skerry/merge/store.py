@@ -17,6 +17,7 @@ from skerry.cell.voter import Voter
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.series import copy_series
 from skerry.formats.status import Waiting
+from skerry.merge.fitness import Fitness
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload, Trained
@@ -43,6 +44,7 @@ class Store:
     ) -> None:
         self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
         self._copies, self._learner, self._codec, self._offload = copies, learner, codec, offload
+        self.fitness = Fitness(context, voter, learner)
         self._frozen: Record | None = None
         self._due_at = -math.inf  # when its contribution should be on its disk
         self.saved = False
@@ -54,6 +56,7 @@ class Store:
             record = await self._frozen_earlier() or await self._freeze()
             context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
             self._frozen = record
+            self.fitness.settle(record.flaw)
             self._copies.sender.review()
             await race(self._propose(record), self._until_damaged(record))
             self._frozen = None
@@ -68,7 +71,8 @@ class Store:
     def waiting(self) -> Waiting:
         """What keeps this site's own contribution from being decided."""
         if not self._frozen:
-            return Waiting("its own contribution to be written", ())
+            is_stale = self._context.task.is_stale
+            return Waiting("a bundle with the run's task" if is_stale else "its own contribution to be written", ())
         copy, pieces = self._copies.of(self._frozen), self._context.plan.merge.pieces
         behind = [keeper for keeper in copy.keepers if copy.progress.get(keeper, 0) < pieces]
         return Waiting("keepers for its contribution", self._context.names(behind))
@@ -122,9 +126,10 @@ class Store:
     async def _freeze(self) -> Record:
         self._due_at = math.inf
         try:
-            trained = await self._learner.freeze()
+            trained = await self.fitness.freeze()
         finally:
             self._due_at = now() + self._context.plan.merge.store_s
+        task = self._context.task.newest
         pieces, digest = await self._encode(trained)
         record = Record(
             self._context.me,
@@ -138,6 +143,9 @@ class Store:
             trained.own_scores,
             trained.class_means,
             unmoved=trained.unmoved,
+            task=task,
+            earlier_steps=trained.earlier_steps,
+            flaw=trained.flaw,
         )
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})

@@ -79,6 +79,7 @@ class Peers:
         self.is_cell_leaving = False
         self.standings: dict[int, Standing] = {}  # the latest of each peer
         self.standing = Standing(slow=me in slow)  # our own
+        self.on_standing: Callable[[Standing], None] = lambda _: None  # a peer's
         self.changed = Signal()
         # Until these are set, calls other than `Join` wait: see `cell.first_contact`.
         self.may_call_members, self.may_call_others = asyncio.Event(), asyncio.Event()
@@ -175,6 +176,7 @@ class Peers:
 
     def note(self, peer: int, standing: Standing) -> None:
         self.standings[peer] = standing
+        self.on_standing(standing)
         news = standing.slow and self.health.note_pace(peer, Pace.LATE if standing.late else Pace.SLOW)
         for site in standing.silent if peer != self._me else ():
             if site != self._me and site < self._sites and not self._has_news_of(site):

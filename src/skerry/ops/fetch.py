@@ -85,7 +85,7 @@ async def fetch(
         if manifest:
             fresh, unreachable = await _summaries(observer, wait, say)
             _check_sites_hold(manifest, out, fresh)
-            summaries = _keep(plan, out, fresh)
+            summaries = _keep(bundle, out, fresh)
             if _lacks_refused(manifest, out) and any(each.site.model_digest for each in fresh.values()):
                 with suppress(_CutOff), _downloading(observer, out, progress) as downloader:
                     await _fetch_model(plan, out, fresh, downloader, planned)
@@ -102,7 +102,7 @@ async def fetch(
                 _await_model(bundle, observer, say) if wait else _summaries(observer, wait, say)
             )
             _check_one_model(fresh, unreachable, has_waited=wait)
-            summaries = _keep(plan, out, fresh)
+            summaries = _keep(bundle, out, fresh)
             try:
                 with _downloading(observer, out, progress) as downloader:
                     manifest = await _fetch_model(plan, out, fresh, downloader, planned)
@@ -149,8 +149,9 @@ async def _await_model(bundle: Bundle, observer: Caller, say: Say) -> Answers:
         await asyncio.sleep(bundle.plan.link.patience_s)  # that site has gone or restarted, or our link has dropped
 
 
-def _keep(plan: Plan, out: FetchedFolder, fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
-    write_atomically(out.plan_path, msgspec.json.encode(plan))
+def _keep(bundle: Bundle, out: FetchedFolder, fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
+    write_atomically(out.plan_path, msgspec.json.encode(bundle.plan))
+    out.write_task(bundle.task_digest)
     summaries = _renewed({name: kept for name, kept in out.summaries().items() if kept.site.model_digest}, fresh)
     write_atomically(out.summaries_path, msgspec.json.encode(summaries))
     return summaries

@@ -7,12 +7,13 @@ from dataclasses import dataclass
 
 import msgspec
 
-from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot, suspects_of, withheld_scores
+from skerry.daemon.snapshot import Progress, Snapshot, other_programs, read_snapshot, suspects_of, withheld_scores
 from skerry.fleet.bundle import Bundle
 from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Suspect, WithheldScores
 from skerry.formats.status import as_ordered
+from skerry.formats.task_version import task_problem
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0
@@ -60,8 +61,12 @@ class Overview:
     suspects: tuple[Suspect, ...] = ()
 
 
-def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> Overview:
+def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str], task: str = "") -> Overview:
+    """`task` is the digest in the observer's bundle."""
     sites = [snapshot.site for snapshot in snapshots.values()]
+    found = {name: problems(snapshot, task) for name, snapshot in snapshots.items()}
+    for name, warning in other_programs(snapshots.values()).items():
+        found[name].append(warning)
     return Overview(
         run=plan.name,
         elapsed_s=statistics.median(site.elapsed_s for site in sites) if sites else None,
@@ -69,7 +74,7 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         phases=dict(Counter(site.phase for site in sites).most_common()),
         waiting=needs(snapshots.values()),
         excluded={site.site: site.reason for site in sites if site.outcome == "excluded"},
-        problems={name: found for name, snapshot in snapshots.items() if (found := problems(snapshot))},
+        problems={name: each for name, each in found.items() if each},
         trend=_trend([point for snapshot in snapshots.values() for point in snapshot.history if point.steps]),
         unreachable=unreachable,
         sites=snapshots,
@@ -100,12 +105,16 @@ def needs(snapshots: Iterable[Snapshot]) -> list[Need]:
     return sorted(found, key=lambda need: -need.waiting_sites)
 
 
-def problems(snapshot: Snapshot) -> list[str]:
+def problems(snapshot: Snapshot, provisioned: str = "") -> list[str]:
     site, trainer = snapshot.site, snapshot.trainer
     found = [each for each in (trainer.warning, trainer.skips) if each]
+    if stale := task_problem(site.task, site.run_task):
+        found.append(stale)
+    elif site.task and provisioned not in ("", site.task):
+        found.append(f"it has version {site.task} of the task, and this bundle has {provisioned}")
     if trainer.problem:
         found.append(trainer.problem)
-    elif site.phase == "training" and trainer.state in ("absent", "stalled", "failed", "stopped"):
+    elif not stale and site.phase == "training" and trainer.state in ("absent", "stalled", "failed", "stopped"):
         found.append(f"its trainer is {trainer.state}")
     if abs(site.clock_error_s) > WRONG_CLOCK_S:
         found.append(f"its clock is {site.clock_error_s:+.0f} s off its cell's")

@@ -31,6 +31,7 @@ from skerry.fleet.cells import Topology
 from skerry.fleet.roster import Address
 from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER
+from skerry.formats.task_version import TaskVersion
 from skerry.net.transport import Parcel, Refusal, Unreachable
 from skerry.ops.doctor_limit import DoctorLimit
 from skerry.ops.finding import Finding
@@ -48,6 +49,7 @@ class _Reply:
     ahead_s: float  # our clock, of the peer's
     versions: dict[str, str]  # by program
     parent: ParentStock
+    task: TaskVersion | None
 
 
 @asynccontextmanager
@@ -116,7 +118,8 @@ class _Probe:
         clock = _check_clock(self._bundle, [reply.ahead_s for reply in replies.values()])
         stocks = {peer: answer.parent for peer, answer in answers.items() if isinstance(answer, _Reply)}
         parent = _check_parent(self._bundle, stocks | {self._bundle.index: self._parent})
-        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *parent]
+        task = _check_task(self._bundle.settings.task_version, {name: each.task for name, each in replies.items()})
+        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *task, *parent]
 
     async def check_incoming(self, caller: Caller) -> list[Finding]:
         """Has a peer dial this site, and a second one if that fails."""
@@ -142,7 +145,9 @@ class _Probe:
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()
-        return Parcel(msgspec.msgpack.encode(pulse(parent=self._parent)), Purpose.UPKEEP)
+        return Parcel(
+            msgspec.msgpack.encode(pulse(None, self._parent, self._bundle.settings.task_version)), Purpose.UPKEEP
+        )
 
     async def _ask(self, caller: Caller, peer: int) -> _Reply | str:
         """A refused connection costs one packet, so only that is tried again."""
@@ -155,7 +160,7 @@ class _Probe:
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 versions = {"skerry": theirs.version, "PyTorch": theirs.torch_version}
-                return _Reply(time.time() - theirs.unix_s, versions, theirs.parent or ParentStock())
+                return _Reply(time.time() - theirs.unix_s, versions, theirs.parent or ParentStock(), theirs.task)
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()
                 if str(error) != NOT_LISTENING or left_s <= 0:
@@ -236,6 +241,19 @@ def _check_versions(replies: dict[str, _Reply]) -> list[Finding]:
         if others := list_names([f"{name} has {found}" for name, found in theirs.items() if found != ours]):
             findings.append(Finding("version", "failed", f"this site has {program} {ours}, but {others}; install one"))
     return findings
+
+
+def _check_task(own: TaskVersion | None, theirs: dict[str, TaskVersion | None]) -> list[Finding]:
+    if not (own and theirs):
+        return []
+    newest = max([own, *filter(None, theirs.values())])
+    stale = [name for name, each in {"this machine": own, **theirs}.items() if not each or each.digest != newest.digest]
+    if not stale:
+        return [Finding("task", "ok", f"all that answer have version {own.digest}")]
+    remedy = "Until a site has its newest bundle, it adds nothing to the model"
+    return [
+        Finding("task", "failed", f"the newest version is {newest.digest}, but not at {list_names(stale)}. {remedy}")
+    ]
 
 
 def _is_behind_nat(address: Address) -> bool:

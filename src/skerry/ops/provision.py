@@ -31,11 +31,12 @@ from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner, read_owners
-from skerry.fleet.task_folder import content_digest
+from skerry.fleet.task_folder import content_digest, installed_digest
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, Plan, SitePlan
+from skerry.formats.task_version import TaskVersion
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.bundle_files import ParentCopies, Written, write_files, write_or_link
 from skerry.ops.observer import sites_by_plan
@@ -93,7 +94,9 @@ def present_run(fleet: Fleet, out: Path) -> Record:
             last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan, last.plan.sites)
         )
     record = pinned(fleet, observer_folder(out), files)
-    inputs = _inputs(fleet, task, files)
+    inputs = msgspec.structs.replace(
+        _inputs(fleet, task, files), installed_task="" if files else installed_digest(task)
+    )
     if record.plan.version > 1:
         from skerry.ops.feature_columns import columns_for_bundles  # imports torch
 
@@ -141,6 +144,8 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     """Write bundles that can be copied to other machines. All is checked before anything is written."""
     plan = record.plan
     assert record.inputs
+    inputs = msgspec.structs.replace(record.inputs, revision=_next_revision(fleet, plan, out))
+    record = dataclasses.replace(record, inputs=inputs)
     if plan.start_unix_s + plan.duration_s < time.time() and not _was_provisioned(fleet, plan, out):
         raise BadInput(
             f'{fleet.path}: the deadline of the run "{plan.name}" has passed; set its start to a time to come'
@@ -162,7 +167,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     extras = {UNIT_FILE: _unit(plan), ALERTS_FILE: (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()}
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
     lacking = sites_without_parent(fleet, record, replaced)
-    bundles = _Bundles(plan, record.inputs, out, _addresses(fleet), extras, fleet.metrics, lacking)
+    bundles = _Bundles(plan, inputs, out, _addresses(fleet), extras, fleet.metrics, lacking)
     bundles.check()
     if fleet.overlay:
         require_nebula()
@@ -188,6 +193,24 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
             list_names([site.name for site in plan.sites if site.name in lacking]),
             PARENT_FILE,
         )
+
+
+def _next_revision(fleet: Fleet, plan: Plan, out: Path) -> int:
+    """Higher than any before. Starting from the time keeps that true even if the records are from an older backup."""
+    last, written = last_record(fleet, plan.name), provisioned_task(out, plan)
+    return max(
+        round(time.time()),
+        1 + (last.inputs.revision if last and last.inputs else 0),
+        1 + (written.revision if written else 0),
+    )
+
+
+def provisioned_task(out: Path, plan: Plan) -> TaskVersion | None:
+    """That of the bundles in `out`, if they are this run's."""
+    with suppress(BadInput):
+        if (bundle := Bundle.open(observer_folder(out))).plan == plan:
+            return bundle.settings.task_version
+    return None
 
 
 def _check_undo(
@@ -305,6 +328,8 @@ class _Bundles:
             torch_version=torch_version(),
             columns=inputs.columns,
             target_range=inputs.target_range,
+            revision=inputs.revision,
+            installed_task=inputs.installed_task,
             task_files={name: content_digest(content) for name, content in inputs.task_files.items()},
             other_files={name: content_digest(content) for name, content in self.extras.items()},
         )

@@ -38,6 +38,8 @@ class Inputs(Struct, frozen=True):
     places: dict[str, tuple[int, int]] = {}  # each site's index in that run, and the number of its sites
     gone: tuple[int, ...] = ()  # the indexes there of the sites that are left out
     target_range: TargetRange = None
+    revision: int = 0  # these two are as in a bundle's `Settings`
+    installed_task: str = ""
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from pathlib import Path
 from skerry.errors import BadInput
 from skerry.fleet.bundle import IDENTITY_DIR, TASK_DIR
 from skerry.fleet.config import Fleet
-from skerry.fleet.task_folder import BYTECODE_DIR
+from skerry.fleet.task_folder import BYTECODE_DIR, with_unix_line_ends
 from skerry.fleet.units import format_bytes, list_names
 from skerry.net.tls.identity import AUTHORITY_FILE, KEY_FILE
 from skerry.ops.key_search import holds_keys
@@ -33,6 +33,7 @@ def collect_task_files(fleet: Fleet) -> tuple[str, dict[Path, bytes]]:
             f"{format_bytes(LARGEST_TASK_BYTES)}; name each site's data in sites.csv instead"
         )
     contents = {file.relative_to(task.parent): file.read_bytes() for file in sorted(files)}
+    contents |= {name: with_unix_line_ends(text) for name, text in contents.items() if name.suffix == ".py"}
     named = {Path(pattern) for pattern in fleet.run.files if not glob.has_magic(pattern)}
     for name, content in contents.items():
         if found := holds_keys(content):

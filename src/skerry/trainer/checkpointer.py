@@ -3,6 +3,9 @@
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import replace
+
+import msgspec
 
 from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.formats.events import Emit
@@ -21,6 +24,7 @@ class Checkpointer:
         self._first_s = self._every_s * (index + 1) / len(plan.sites)  # sites that share a disk take turns
         self._due_at_s: float | None = None
         self._writer: threading.Thread | None = None
+        self._earlier_steps = 0  # those in the weights that were on another version of the task
 
     def is_due(self) -> bool:
         """The first call starts the timer."""
@@ -31,7 +35,9 @@ class Checkpointer:
     def start(self, capture: Callable[[], Checkpoint]) -> None:
         self.wait()
         began_s, began_cpu_s = time.monotonic(), time.thread_time()
-        self._writer = threading.Thread(target=self._write, args=(capture(),), name="skerry-checkpoint")
+        self._writer = threading.Thread(
+            target=self._write, args=(self._with_task(capture()),), name="skerry-checkpoint"
+        )
         self._due_at_s = began_s + max(self._every_s, (time.thread_time() - began_cpu_s) / COPY_SHARE)
         self._writer.start()
 
@@ -43,7 +49,14 @@ class Checkpointer:
         self.wait()
         checkpoint = self._checkpoints.last_patiently()
         self.durable_steps = checkpoint.label.steps if checkpoint else 0
+        if label := checkpoint and checkpoint.label:
+            self._earlier_steps = label.earlier_steps if label.task in ("", self._checkpoints.task) else label.steps
         return checkpoint
+
+    def _with_task(self, checkpoint: Checkpoint) -> Checkpoint:
+        self._earlier_steps = earlier = min(self._earlier_steps, checkpoint.label.steps)  # it may have started over
+        label = msgspec.structs.replace(checkpoint.label, task=self._checkpoints.task, earlier_steps=earlier)
+        return replace(checkpoint, label=label)
 
     def _write(self, checkpoint: Checkpoint) -> None:
         try:

@@ -19,6 +19,7 @@ from skerry.daemon import trainer_messages as messages
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BAD_INPUT_STATUS, NO_MODEL_STATUS, BadInput, NoModel, RunFailed
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.task_folder import program_digest
 
 CONNECT_POLL_S = 0.05
 
@@ -28,6 +29,12 @@ _not_for_forks = WeakSet[socket.socket]()
 
 class Stopped(SystemExit):
     """The site was told to stop. Left uncaught, it ends the program with status 0."""
+
+
+class Outdated(Stopped):
+    """The site's task is not the run's. Left uncaught, it ends the program with status 1, to be started again."""
+
+    code = 1
 
 
 class DaemonGone(RunFailed):
@@ -77,7 +84,9 @@ class DaemonLink:
                 fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except (BlockingIOError, PermissionError):
                 raise RunFailed(f"Another program is already training in {self._bundle.path}. Stop it first.") from None
-            self.send(messages.Attach(self._bundle.plan.digest))
+            self.send(
+                messages.Attach(self._bundle.plan.digest, task=self._bundle.task_digest, program=program_digest())
+            )
             pid = struct.unpack_from("i", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
             try:
                 self.receive(None)
@@ -109,6 +118,9 @@ class DaemonLink:
         if isinstance(message, messages.Stop):
             self.interrupt()
             return self.receive(0, may_stop=may_stop)
+        if isinstance(message, messages.Outdated):
+            print(f"skerry: {self._bundle.name} does not train, since {message.reason}.", file=sys.stderr)
+            raise Outdated
         if isinstance(message, messages.Failed):
             text = f"The daemon of {self._bundle.path} cannot go on: {message.reason.rstrip('.')}."
             raise _ended(text, message.status, DaemonGone)

@@ -32,14 +32,29 @@ class FetchedFolder:
         self.download_path = path / "partial" / "pieces.db"
         self._audit_path = path / "audit.json"
         self._pieces_dir = path / "audit"
+        self._task_path = path / "task.json"
 
     def contents(self) -> list[Path]:
         """All that `fetch` writes, replaces or deletes once it has put the plan here."""
         models = [self.final_path, self.average_path, self.correction_path, self.initial_path, self.refused_path]
-        return [*models, self.summaries_path, self.download_path.parent, self._audit_path, self._pieces_dir]
+        return [
+            *models,
+            self.summaries_path,
+            self.download_path.parent,
+            self._audit_path,
+            self._pieces_dir,
+            self._task_path,
+        ]
 
     def plan(self) -> Plan:
         return read_plan(self.plan_path)
+
+    def task(self) -> str:
+        """The digest of the version in the observer's bundle, at the last `fetch`."""
+        return read_json(self._task_path, str) if self._task_path.exists() else ""
+
+    def write_task(self, digest: str) -> None:
+        write_atomically(self._task_path, msgspec.json.encode(digest))
 
     def summaries(self) -> dict[str, Snapshot]:
         return read_json(self.summaries_path, dict[str, Snapshot]) if self.summaries_path.exists() else {}

@@ -23,6 +23,11 @@ from skerry.verify.wording import (
 
 RUINED_R2 = -100.0  # twice the squared error of a constant
 UNLIKE = "no site could score the parent, since the model has changed: {}"
+_FLAWS = {
+    "unjudged": "their raw readings were never compared with another site's. A wrong unit would have gone unnoticed",
+    "earlier_task": "they were trained on an earlier version of the task",
+    "behind": "they had not caught up with the fleet's model",
+}
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
@@ -71,6 +76,9 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
             yield f"{label}: {text}."
     if manifest.stage == "average":
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
+    for flaw, text in _FLAWS.items():
+        if sites := [each.site for each in manifest.contributors if each.flaw == flaw]:
+            yield f"No site near {list_names(sites)} had better weights, so theirs are in the average although {text}."
     if manifest.cut_short:
         yield f"Aligning was cut short: {manifest.cut_short}."
     if manifest.is_idle:

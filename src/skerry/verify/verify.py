@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.site_model import leftover_models, read_site_model
-from skerry.daemon.snapshot import Snapshot, scorecard_of, speak_for_fleet, suspects_of, withheld_scores
+from skerry.daemon.snapshot import Snapshot, other_programs, scorecard_of, speak_for_fleet, suspects_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SETTINGS_FILE, SITE_MODEL_FILE, SITES_DIR, Bundle, file_digest
 from skerry.fleet.state_owner import STATE_DIR
@@ -25,24 +25,26 @@ from skerry.verify.fetched import FetchedFolder
 from skerry.verify.findings import got_worse, not_judged
 from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
+from skerry.verify.task import UNRECORDED, task_checks
 from skerry.verify.units import as_averaged
 from skerry.verify.use import notes, use_checks
 from skerry.verify.verdict import Check, Gaps, Kind, Verdict, except_for, judged, listed, unchecked, verdict_of
 
 
-def verify(path: Path) -> Verdict:
+def verify(path: Path, *, is_mend_accepted: bool = False) -> Verdict:
     if not path.exists():
         raise BadInput(f"{path}: no such file or folder.")
     if is_rehearsal(path):
         return _verify_rehearsal(RunRecord(path))
     if (fetched := FetchedFolder(path)).summaries_path.is_file():
-        return _verify_fetched(fetched)
+        return _verify_fetched(fetched, is_mend_accepted)
     of_bundle = []
     if path.name == SITE_MODEL_FILE and path.with_name(SETTINGS_FILE).is_file():
         of_bundle, path = [_check_site_model(Bundle.open(path.parent))], path.parent
     check, model = open_model(_newest_model(path, "Give a model file, or the folder of `local` or `fetch`"), None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
-    return _verdict("model", [*of_bundle, check, average, *(_unfinished(model) if path.is_dir() else ())], model)
+    task = task_checks(model.manifest, is_mend_accepted=is_mend_accepted) if model else []
+    return _verdict("model", [*of_bundle, check, average, *task, *(_unfinished(model) if path.is_dir() else ())], model)
 
 
 def _unfinished(model: Model | None) -> list[Check]:
@@ -75,6 +77,7 @@ def _verdict(
     heldout: Scores | None = None,
     plan: Plan | None = None,
     snapshots: Iterable[Snapshot | None] = (),
+    remarks: Iterable[str] = (),
 ) -> Verdict:
     if model is None:
         return verdict_of(kind, checks, None, gaps)
@@ -87,7 +90,8 @@ def _verdict(
         manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card, sealed=manifest.scorecard
     )
     suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
-    verdict = verdict_of(kind, checks + use, manifest, gaps, [*notes(manifest, withheld), *suspects])
+    remarks = [*notes(manifest, withheld), *remarks, *suspects]
+    verdict = verdict_of(kind, checks + use, manifest, gaps, remarks)
     unjudged = not_judged(card, has_parent=bool(manifest.parent)) if manifest.stage == "final" else ()
     return replace(verdict, scorecard=card, worse=got_worse(card) if card else [], unjudged=[*unjudged])
 
@@ -142,7 +146,7 @@ def _may_have_had_a_model(site: SiteRecord) -> bool:
     return site.disk_is_gone and not site.final_path.is_file() and (not site.events or bool(site.named("finished")))
 
 
-def _verify_fetched(folder: FetchedFolder) -> Verdict:
+def _verify_fetched(folder: FetchedFolder, is_mend_accepted: bool) -> Verdict:
     plan, snapshots = folder.plan(), folder.summaries()
     check, model = open_model(_newest_model(folder.path, "Run `skerry fetch` again once a site has finished"), plan)
     if model is None:
@@ -156,7 +160,10 @@ def _verify_fetched(folder: FetchedFolder) -> Verdict:
     reports = list(snapshots.values()) if model.manifest.stage == "final" else []
     scores = {each.site.site: each.score for each in reports if each.score}
     heldout = pooled_scores([*scores.values()]) if speak_for_fleet(plan, model.manifest, scores) else None
-    return _verdict("fetched", checks, model, gaps, heldout, plan, reports)
+    checks += task_checks(model.manifest, folder.task(), is_mend_accepted=is_mend_accepted)
+    remarks = [UNRECORDED] * bool(folder.task() and not model.manifest.task)
+    remarks += [f"{site}: {problem}." for site, problem in other_programs(snapshots.values()).items()]
+    return _verdict("fetched", checks, model, gaps, heldout, plan, reports, remarks)
 
 
 def _check_stored(run: RunRecord, final: Model, sums: list[CellSum]) -> Check:

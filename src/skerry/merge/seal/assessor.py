@@ -1,6 +1,7 @@
 """A site's own part in the seal: it says how aligning ended, gets a candidate's bytes, and has them scored."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -37,7 +38,7 @@ class Assessor:
         self._clock, self._disk_failure = clock, disk_failure
         self.bars = Bars(context, store, learner)
         self._work: dict[Candidate | None, asyncio.Task[object]] = {}
-        self._scores: dict[Candidate | None, Withheld | None] = {}
+        self._by_task = defaultdict[str, dict[Candidate | None, Withheld | None]](dict)
         self._trainer = asyncio.Lock()  # it answers one question at a time
         self.weight: int | None = None  # this site's in the average, once it has that
         self._weights: list[int] = []
@@ -46,6 +47,11 @@ class Assessor:
         self._waited_s = 0.0
         self.has_ended = False  # aligning has: here, or at a quorum
         self.changed = Signal()
+
+    @property
+    def _scores(self) -> dict[Candidate | None, Withheld | None]:
+        """Only those by the run's version of the task count."""
+        return self._by_task[self._context.task.digest]
 
     def begin(self, weights: list[int]) -> None:
         self.weight, self._weights = weights[self._context.me], weights
@@ -81,7 +87,7 @@ class Assessor:
         """Only a proposer that has seen a quorum end aligning names a candidate."""
         self.end_aligning()
         self.keep(candidate)
-        has_more = not self.holds(candidate) or self._is_unread(candidate)
+        has_more = not self.holds(candidate) or self._is_unread(candidate) or candidate not in self._scores
         if candidate not in self._work or (self._work[candidate].done() and has_more):
             self._work[candidate] = self._context.tasks.spawn(self._get_and_score(candidate))
 
@@ -110,6 +116,8 @@ class Assessor:
             await change(self.changed, deadline=min(deadline, now() + LOOK_EVERY_S))
         if self._is_unread(candidate):  # each request has it try again
             await asyncio.wait([self._work[candidate]], timeout=max(0, deadline - now()))
+        if request.task != self._context.task.digest:  # one of the two has yet to hear of a mend
+            return Assessment(ready=int(self.holds(candidate)), pending=1)
         is_through, has_answered = self._is_through(candidate), candidate in self._scores
         if (sums := self._scores.get(candidate)) and self.bars.is_own_site_among(request.barred):
             sums = sums.only_lines()
@@ -160,5 +168,7 @@ class Assessor:
             if candidate not in self._scores or self._is_unread(candidate):
                 self._traces = self._traces or await self._find_traces()
                 adjusts = bool(candidate and candidate.adjusts)
-                self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
+                task, scores = self._context.task.digest, await self._learner.score(chunks, adjusts=adjusts)
+                if task == self._context.task.digest:  # or else the next request has it score again
+                    self._scores[candidate] = scores
                 self.changed.fire()

@@ -162,7 +162,7 @@ class Relayer:
     async def _gather(self, request: Survey | Assess, hold_s: float) -> Relayed:
         """A member that has scored a candidate is not asked again. A survey needs only a majority."""
         context, peers, deadline = self._context, self._context.peers, now() + hold_s
-        topic = request.candidate if isinstance(request, Assess) else Survey
+        topic = (request.candidate, request.task) if isinstance(request, Assess) else Survey
         known = self._assessments[topic]
         if topic is Survey:
             known.clear()

@@ -62,6 +62,7 @@ class Proposer:
         self._open: Findings | None = None  # on which that rests, if missing sites could turn it round
         self._unheard: set[int] = set()  # cells that have once left a request for scores unanswered
         self._barred: tuple[int, ...] = ()
+        self._task = context.task.digest  # all scores of a verdict are by this version
         self._idle_s = 0.0  # spent on sites that are away, over all candidates and with the calls' timeouts
         self._waited_s = 0.0  # in vain, by all proposers that this one has heard of
         self._judged = 0  # candidates, in this attempt
@@ -92,11 +93,13 @@ class Proposer:
             assert isinstance(seal, Seal)
         else:
             outcomes = dict.fromkeys(survey.outcome for survey in surveys.values() if survey.outcome)
+            if self._task != context.task.digest:
+                self._task, self._verdict = context.task.digest, None
             if self._verdict is None or await self._has_news():
                 self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
                 if self._judged > 1 and await self._has_news():  # a site came back while a later one was judged
                     self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
-            seal = self._verdict
+            seal = replace(self._verdict, task=self._task)
         await self._ask(Relay(Accept(ballot, seal), hold_s))
         context.tasks.spawn(self._announce(seal, hold_s))
         return seal
@@ -113,7 +116,7 @@ class Proposer:
         if not (old := self._open):
             return False
         heard = tuple(2 * len(cell) for cell in self._context.topology.cells)  # so no sums are sent
-        request = Assess(old.candidate, self._context.patience_s / 2, heard, self._barred)
+        request = Assess(old.candidate, self._context.patience_s / 2, heard, self._barred, self._task)
         state = added((await self._ask_for_scores(request, 0)).values())
         return not {*state.scorers}.difference(state.unread).isdisjoint(old.missing)
 
@@ -169,7 +172,9 @@ class Proposer:
         while True:
             began = now()
             heard = tuple(summed_sites(fullest.get(cell, Assessment())) for cell in range(len(context.topology.cells)))
-            by_cell = await self._ask_for_scores(Assess(candidate, hold_s, heard, self._barred), shift)
+            by_cell = await self._ask_for_scores(Assess(candidate, hold_s, heard, self._barred, self._task), shift)
+            if self._task != context.task.digest:
+                raise NoQuorum  # the next attempt judges by the mended task
             found, is_held = self._findings(candidate, _with_earlier(by_cell, fullest)), self._is_quorum(by_cell)
             state, verdict = found.assessment, found.verdict
             has_moved = state.chunks > most_chunks or found.weight > most_weight
