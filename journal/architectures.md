@@ -46,7 +46,9 @@ It is 0 for a last layer, however small, and next to 0 for a small branch beside
 
 - **1% ships,** for all tensors at once. One number then travels in place of one for each tensor, and a model that needs no lower floor pays three forward passes of 64 rows, once. A model with no lifted matrix pays nothing.
 - We first meant to measure at every visit, and to follow that up and down. But a network of sines that has once been shaken does not recover, and reports are a lap old. So the first cell measures at the average, and the share only rises afterwards.
-- The share never takes a step below the tensor's own size. So a model that bends for another reason, such as a router, loses its floor at worst. We did not try a codebook or quantized training.
+- The share never takes a step below the tensor's own size. So a model that bends for another reason, such as a router, loses its floor at worst. We did not try a codebook.
+- Rounded activations first cost a model with layers of zeros three quarters of its floor at 8 bits, and nearly all at 4. Their noise does not shrink with the step as a true bend does, so it is now told apart by that. The bend is also that of the median row, which a router's few jumps do not move.
+- Transformers whose weights start with a spread of 0.02 measure a share of 0.5 at first, which is about the old floor. It rises as they learn.
 - How far the outputs *move* is no guide: it is enormous for a last layer that starts at zero, which needs its floor most.
 - Lowering steps below the tensor's own size by the bend mended the poles too (98.2, quick and coded). It would slow every model with a hard choice in it, so the plain ceiling ships.
 
@@ -54,6 +56,7 @@ It is 0 for a last layer, however small, and next to 0 for a small branch beside
 
 The withheld loss already took the passes back to the average if they did harm. That never fired for sines, whose average was as useless as the views.
 Each member's `Fit` has the slope of its targets on the outputs, with a standard error. Passes whose mean member is under half an error above 0 have learned nothing. That is reported from 8% of the passes, and ends the attempt at 20%.
+A model can also gain only by telling sites apart, which no site's own fit shows. So a loss a quarter below the average's forbids that retreat.
 A model that would have left a plateau later than that now gets a lower rate, which is wrong for it. The slowest starter of the zoo, the LSTM, is well above chance at 10%.
 
 **The fleet does not raise its rate.** In 300 exact passes, 2.5 times the rate gained the transformer, the LSTM and the experts 2 to 3 points. The higher floor gave two of them more than that.

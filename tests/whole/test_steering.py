@@ -129,7 +129,7 @@ def test_uneven_sites_get_a_lower_rate():
     assert highest(lambda seat: 10 if seat else 10_000) == pytest.approx(0.6 * even, rel=0.01)
 
 
-def with_sureness(sureness_at):
+def with_sureness(sureness_at, loss=1.0):
     """Of the members' slopes, in standard errors, given a site and the steering of its last visit."""
     random = np.random.default_rng(0)
 
@@ -137,7 +137,8 @@ def with_sureness(sureness_at):
         if not last:
             return Reading(100)
         slope = 0.01 * (sureness_at(site, last[1]) + random.normal())
-        return Reading(100, fit=Fit(256, 1.0, 1.0, slope, 0.01, 0.0, 0.0, 0.0), visit=last[1].visits)
+        fit, losses = Fit(256, 1.0, 1.0, slope, 0.01, 0.0, 0.0, 0.0), (Loss(10 * each, 10) for each in (loss, loss, 1))
+        return Reading(100, (), {}, *losses, fit=fit, visit=last[1].visits)
 
     return visits(reading_of)
 
@@ -158,6 +159,10 @@ def test_passes_that_learn_nothing_say_so_early_and_then_try_a_lower_rate():
 def test_passes_that_learn_little_or_late_keep_their_rate(sureness_at):
     last = with_sureness(sureness_at)[-1]
     assert not last.attempt.number and not last.is_idle
+
+
+def test_passes_that_gain_only_by_telling_sites_apart_keep_their_rate():
+    assert not with_sureness(lambda *_: 0, loss=0.4)[-1].attempt.number
 
 
 def test_the_floor_is_that_of_the_median_member_and_only_rises():

@@ -49,8 +49,9 @@ def _beside(metric: Metric, others: dict[str, float | None], scores: WithheldSco
 
 def describe_idle(*, is_over: bool) -> str:
     return (
-        f"the passes {'learned nothing' if is_over else 'have learned nothing so far'}: the targets do not rise with"
-        " the model's outputs. Check that the labels belong to the rows, and that `skerry baseline` learns them."
+        f"the passes {'learned nothing' if is_over else 'have learned nothing so far'}: within each site, the"
+        " targets do not rise with the model's outputs."
+        " Check that the labels belong to the rows, and that `skerry baseline` learns them."
         " If it does, state a role or a rate for the model's unusual weights (docs/architectures.md)"
     )
 

@@ -30,6 +30,7 @@ MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8
 MEMORY = 0.04  # the share of all visits over which losses are averaged
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: the latest that rows known by heart, and any harm, bring a retreat
 NOTICED, GIVEN_UP = 0.08, 0.2  # of the progress: an attempt that has learned nothing for so long is reported, and ended
+CLEAR_GAIN = 0.75  # the withheld loss over the average's
 BY_HEART = 3.0  # the withheld loss over the trained one, at which few rows are replacing what a parent knew
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
 
@@ -177,7 +178,10 @@ def _tried(
         by_heart = now.by_heart.plus(pairs, shares, BY_HEART - 1)
     learning = now.learning.plus(kept, (each.fit for each in fresh.values() if each.fit))
     is_idle = learning.is_nothing and progress >= NOTICED if learning.is_known else now.is_idle
-    is_futile = is_idle and learning.is_known and attempt.start + GIVEN_UP <= progress <= LAST_RETREAT
+    has_gained = now.gain.first < CLEAR_GAIN * now.gain.second  # as by telling sites apart, which no `Fit` shows
+    is_futile = (
+        is_idle and learning.is_known and not has_gained and attempt.start + GIVEN_UP <= progress <= LAST_RETREAT
+    )
     if worse.is_clear(now.sites) or by_heart.is_clear(now.sites) or is_futile:
         attempt, worse, by_heart, learning = Attempt(attempt.number + 1, progress), Harm(), Harm(), Learning()
     return replace(now, attempt=attempt, worse=worse, by_heart=by_heart, learning=learning, is_idle=is_idle)

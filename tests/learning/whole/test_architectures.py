@@ -65,6 +65,14 @@ def test_the_floor_rises_once_a_last_layer_of_zeros_has_grown():
     assert floor_share(model, rows) == 1
 
 
+@pytest.mark.parametrize("spacing", [0.03, 0.4])
+def test_rounded_activations_cost_no_floor(spacing):
+    model, rows = from_zoo("zeros")
+    nn.init.normal_(model[-1].weight, std=0.1)
+    model[-1].register_forward_pre_hook(lambda _, inputs: (inputs[0] / spacing).round() * spacing)
+    assert floor_share(model, rows) == 1
+
+
 def test_trying_a_step_leaves_no_mark():
     model, rows = from_zoo("sines")
     model.register_forward_pre_hook(lambda _, inputs: inputs[0].add_(torch.randn(1)))

@@ -158,7 +158,7 @@ class Proposer:
 
     def _seal(self, found: Findings, outcome: Outcome, trouble: str | None) -> Seal:
         seal = found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
-        return replace(seal, is_idle=outcome.is_idle)
+        return replace(seal, is_idle=outcome.is_idle and not (seal.withheld and seal.withheld.beats_constant))
 
     def _findings(self, candidate: Candidate | None, assessment: Assessment) -> Findings:
         return Findings(self._context, self._records, candidate, assessment)
