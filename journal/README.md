@@ -569,7 +569,9 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A salvage after a restore found no checkpoint](bug-salvage-of-a-draft.md)
 - [Wrong clocks won by being installed first](bug-wrong-clocks-installed-first.md)
 - [A model file records facts for the next run](facts-in-the-parent.md)
-- [The gap against the model's size (bug 122)](size.md)
+- [The gap against the model's size (bugs 122 and 135)](size.md)
+- [Shifts: a few cells rotate at a time](shifts.md)
+- [Members choose their rows between visits](chosen-rows.md)
 
 ## Bugs and decisions of 0.10.0
 

@@ -1,5 +1,7 @@
 # Rare classes in whole passes, with the default metric (bug 123)
 
+**Superseded** by [chosen rows](chosen-rows.md).
+
 **Decision:** where one class has two thirds of the rows, up to half of each batch is of the others, and each part counts by its true share. The loss stays the plain one.
 
 ## The problem
@@ -25,4 +27,4 @@ It also needs rows in tensors or from `read_rows`, since it reads every label on
 
 An independent test found that the first version missed a model that centres its batch by hand: it scored 93.2 for 97.4. A few rows are now tried together and apart first.
 
-**Test.** `tests/learning/whole/test_strata.py`. **Cost.** One more read of a site's rows, 8 bytes a row for their numbers, and two calls of the model for each batch.
+**Test.** `test_strata.py`, since removed. **Cost.** One more read of a site's rows, 8 bytes a row for their numbers, and two calls of the model for each batch.

@@ -25,9 +25,9 @@ NOW, USUAL, COSINES = {}, defaultdict(dict), defaultdict(list)
 
 
 class Run(passes._Run):
-    def _pass(self, cell, *others):
-        NOW.update(cell=cell, passes=self.course.passes + 1, progress=self.course.progress)
-        super()._pass(cell, *others)
+    def _pass(self, turn, *others):
+        NOW.update(cell=turn.cell, passes=self.course.passes + 1, progress=self.course.progress)
+        super()._pass(turn, *others)
 
 
 class Muon(steps.Muon):

@@ -45,10 +45,15 @@ class View:
         return self.block.freed(self.block.base + moved)
 
     def change_to(
-        self, weights: Values, settings: CodingSettings, most_bytes: int | None = None, steep: Values | None = None
+        self,
+        weights: Values,
+        settings: CodingSettings,
+        most_bytes: int | None = None,
+        steep: Values | None = None,
+        coarser: float = 1.0,
     ) -> bytes:
         """No bytes if there is no change, or if nothing of it fits. Rounding spares the directions of `steep`."""
-        block, scale, coarser = self.block, WHOLE_SCALE, 1.0
+        block, scale = self.block, WHOLE_SCALE
         if block.kind == "matrix" and (energy := float(np.vdot(self.weights, self.weights))):
             scale += round(WHOLE_SCALE * min(1, max(-1, float(np.vdot(weights - self.weights, self.weights)) / energy)))
         behind = weights - self._scaled(scale)

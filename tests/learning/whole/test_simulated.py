@@ -1,7 +1,10 @@
+import dataclasses
+
 import pytest
 
-from skerry.learning.simulate.run import run
+from skerry.learning.simulate.run import run, run_stages
 from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate.trial import set_up
 
 FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole cell_size=8"
 
@@ -49,3 +52,31 @@ def test_a_balanced_metric_finds_rare_faults_in_raw_units(tmp_path):
     line = f"task={tmp_path}/task.py align.models=4"
     plain, balanced = figures(line), figures(f"{line} metric=balanced_accuracy")
     assert 100 - balanced["balanced_accuracy"] < (100 - plain["balanced_accuracy"]) / 2
+
+
+def test_a_stopped_trial_goes_on_from_its_cache_with_any_number_of_workers(tmp_path):
+    class Stopped(Exception):
+        pass
+
+    def taken(line, stop_at=2.0):
+        def tell(stage, progress):
+            seen.append(progress)
+            if progress > stop_at:
+                raise Stopped
+
+        setup = set_up(trial_of(next(grid(f"{FLEET} cache={tmp_path} align.dead=0.1 {line}"))))
+        return run_stages(dataclasses.replace(setup, tell=tell))
+
+    seen = []
+    whole = taken("")
+    with pytest.raises(Stopped):
+        taken("", 0.9)
+    with pytest.raises(Stopped):
+        taken("whole.settings.step.rate=0.05", 0.0)
+    assert seen[-1] < 0.1, "another trial must not go on from there"
+    seen.clear()
+    resumed = taken("workers=2")
+    assert seen[0] > 0.85 and not [*tmp_path.glob("*.passes")]
+    assert resumed["accuracy"] == pytest.approx(whole["accuracy"], abs=1)
+    assert resumed["whole_passes"] == pytest.approx(whole["whole_passes"], abs=2)
+    assert resumed["whole_models"] == pytest.approx(whole["whole_models"], rel=0.03)

@@ -34,7 +34,7 @@ from skerry.learning.gradient_mean import UNSOUND, are_finite
 from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import Objective
+from skerry.tasks.objective import Objective, are_known
 from skerry.tasks.undo import modes_kept
 from skerry.validation.reading import Indexes
 from skerry.validation.split import Cut, Withholding
@@ -225,6 +225,12 @@ class TaskGradients:
         with modes_kept(self._model), torch.enable_grad():
             set_modes(self._model, dropout=False)
             return self._loss(batch).item()
+
+    def row_losses(self, batch: Any) -> Tensor:
+        """NaN for a row without a target, which counts for nothing in a batch's loss."""
+        with self.shift.applied(), in_spreads(self._model):
+            losses = self.objective.row_losses(self._model, batch := for_model(batch, self._model))
+        return losses.where(are_known(self.objective.targets(batch)).any(1), math.nan)
 
     @cached_property
     def objective(self) -> Objective:

@@ -18,6 +18,15 @@ class Outage:
         self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
         self._is_over = False  # for good, though the progress may go back
 
+    @property
+    def course(self) -> tuple[float, bool]:
+        """All that changes."""
+        return self.held_s, self._is_over
+
+    @course.setter
+    def course(self, course: tuple[float, bool]) -> None:
+        self.held_s, self._is_over = course
+
     def away(self, progress: float) -> set[int]:
         self._is_over |= progress >= self._settings.away_until and self._left_s(progress) < 1e-6
         return set() if self._is_over or progress < self._settings.away_from else self._sites

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import islice
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
@@ -30,6 +31,7 @@ from skerry.formats.whole import WholeSettings
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.real import RealRun
 from skerry.learning.statistics.balance import pooled_mix
+from skerry.learning.whole.choosing import POOL
 from skerry.planning.align import schedule_align
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
@@ -88,6 +90,17 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     trace: bool = False  # print each turn's report and held-out score
 
 
+class Shifts(Struct, frozen=True, forbid_unknown_fields=True):
+    # The cells that rotate at a time. Five gain about a point at 600 sites. It is off, with 0, since real nodes have no
+    # shifts yet. Turn it on to study them: journal/shifts.md.
+    width: Annotated[int, Meta(ge=0)] = 0
+    stay: Count = 8  # laps
+    until: Share = 0.8  # the progress from which all cells rotate
+    most_forgetting: float = 1.5  # or sooner, if a round's losses at joining are this many times those at leaving
+    joining: Annotated[float, Meta(gt=0)] = 0.35  # the coarseness of a shift's first change, against the usual
+    staying: Annotated[float, Meta(gt=0)] = 1.18  # and that of its others, which pay for it
+
+
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
     away: Share = 0.0  # of the sites, the last by their numbers. These four hold for sketched passes too
@@ -95,6 +108,11 @@ class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     away_until: Share = 0.0  # they are not back before this one, however long the fleet waits,
     away_for: Annotated[float, Meta(ge=0)] = 0.0  # nor before this share of the time that all passes take
     settings: WholeSettings = WholeSettings(max(BLOCK_VALUES))  # the planner may choose smaller blocks
+    shifts: Shifts = Shifts()
+    pool: Count = POOL  # rows that a member scores for each that it chooses. With 1 it takes them in turn
+    # Members measure how the model fits their rows, so that the fleet can leave out sites that contradict it. That
+    # takes over a third of the time at 128 rows, and can be switched off if no site has bad data: journal/size.md.
+    fits: bool = True
     device: str = ""  # for gradients; by default a GPU, if there is one
 
 
@@ -128,7 +146,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     workers: Count = 1  # processes that share the sites; only random draws in sketched passes depend on their number
     threads: Count = 1  # of each worker in sketched passes
     device: str = "cpu"
-    cache: str = ""  # a folder that keeps averages for later trials; empty it when the code changes
+    cache: str = ""  # a folder for averages, and for whole passes to resume from; empty it when the code changes
 
     @property
     def has_absences(self) -> bool:
@@ -231,6 +249,13 @@ class Setup:
         pace = replace(settings.pace, has_parent=planned.settings.pace.has_parent)
         most_values = min(settings.block_values, planned.settings.block_values)
         return replace(planned, settings=replace(settings, most_values=most_values, pace=pace))
+
+    @property
+    def passes_file(self) -> Path | None:
+        """Where whole passes are saved as they go."""
+        trial = replace(self.trial, workers=1, threads=1, cache="", align=replace(self.trial.align, trace=False))
+        name = f"{Path(trial.task).stem}-{blake3(msgspec.json.encode(trial)).hexdigest(8)}.passes"
+        return Path(self.trial.cache, name) if self.trial.cache else None
 
     @property
     def training_digest(self) -> str:

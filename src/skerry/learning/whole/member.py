@@ -9,6 +9,7 @@ from skerry.formats.class_shares import Present
 from skerry.formats.whole import CodingSettings
 from skerry.learning.align.modes import set_modes
 from skerry.learning.gradient_mean import UNSOUND
+from skerry.learning.whole.choosing import POOL
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.whole.contradiction import Fit
@@ -31,7 +32,7 @@ class Member:
         self._fit: Fit | None = None
         self._leaning: float | None = None
         self._cells, self._is_redrawn, self._drawn = cells, False, (Loss(), Loss())
-        self._visit = self._compared_at = self._made_up_at = 0
+        self._taken_rows = self._visit = self._compared_at = self._made_up_at = 0
         self._returned = 0.0
         self._floor, self._wants_floor = replica.floor_share(source.some_rows), False
 
@@ -74,13 +75,19 @@ class Member:
                 source.on_error(UNSOUND)
         if not taken.rows or taken.rows < least:
             return None
-        self._trained, self._leaning = _finite(taken), source.shift.take_leaning()
+        self._trained, self._taken_rows, self._leaning = _finite(taken), taken.rows, source.shift.take_leaning()
         try:
             gradients = zip(self._senders, replica.as_blocks(sums, taken.rows), strict=True)
             return [sender.send(gradient, size=size) for sender, gradient in gradients]
         except ValueError:
             source.on_error(UNSOUND)
             return None
+
+    def choose_rows(self, has_time: Callable[[], bool] = lambda: True, pool: int = POOL) -> None:
+        """After `send`, at the same weights. BatchNorm's statistics must be those of all rows, so it rules this out."""
+        if not self._replica.norms.means:
+            loss = self._source.choose(self._taken_rows, pool, has_time)
+            self._trained = loss if loss.rows else self._trained
 
     def score_view(self) -> None:
         """After `send`, at the same weights."""

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import Any
@@ -20,8 +20,9 @@ from skerry.errors import BadInput
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
+from skerry.learning.retention.keeper import census_of
+from skerry.learning.whole.choosing import Batch, Pool, weighted
 from skerry.learning.whole.rows import draws, labels_of
-from skerry.learning.whole.strata import Strata
 from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
@@ -64,7 +65,7 @@ class TaskSource:
         self._is_balanced = metric is not None and metric.name == "balanced_accuracy"
         self._model, self._site = model, site
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
-        self._strata: Strata | None = None
+        self._chosen: list[Batch] = []
         self._chances: Tensor | None = None
         self._classes: dict[int, int] | None = None
         self._labels: Tensor | None = None
@@ -92,26 +93,44 @@ class TaskSource:
         self._visit, self._compared = visit_of(steering), []
         has_worths = bool(classes) and max(classes) < len(steering.worths)
         self.shift.is_drawn = has_worths
+        self._chosen = self._chosen if has_worths == (self._chances is not None) else []
         if self._batches is None or has_worths:
             seed = self._site, self._visit  # a restart draws other rows
             self._chances = torch.tensor([*steering.worths, 0])[self._labels] if has_worths else None
             self._batches = draws(gradients.training_rows, self._batch_rows, seed, self._chances)
-            if rows < row_count(gradients.training_rows) and not self._is_balanced:
-                self._strata = Strata.of(gradients, self._model, self._batch_rows, self._visit)
         return count * self._batch_rows
 
     def backward(self) -> Loss:
         """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting."""
         assert self._batches is not None
         try:
-            strata = self._strata
-            loss, skipped = strata.next_gradient() if strata else self._gradients.next_gradient(self._batches)
+            loss, skipped = self._chosen_gradient() or self._gradients.next_gradient(self._batches)
         except Exception as error:
             self._batches = None  # reading has failed, which may have ended the iterator
             self.on_error(error)
             return Loss()
         rows = 0 if loss is None else max(1, self._batch_rows - skipped)
         return Loss((loss or 0.0) * rows, rows)
+
+    def choose(self, rows: int, pool: int, has_time: Callable[[], bool]) -> Loss:
+        """That many for the next pass, from up to `pool` times as many. Returns the pool's loss if any were chosen.
+
+        A task's own loss may compare a batch's rows, and keeping a parent's classes counts them, so neither can.
+        """
+        gradients, size, self._chosen = self._gradients, self._batch_rows, []
+        if gradients.task.loss is not None or census_of(self._model) or not self._batches:
+            return Loss()
+        batches, data = max(1, round(rows / size)), gradients.training_rows
+        if (most := min(pool * batches, row_count(data) // size)) <= batches:
+            return Loss()
+        with tolerated(), evaluating(self._model):
+            draws, self._batches = self._batches, None  # reading may fail, and end the iterator
+            scored, self._batches = Pool.scored(data, draws, gradients.row_losses, most, has_time), draws
+            if scored:
+                has_labels, seed = gradients.objective.kind != "quantities", (self._site, self._visit)
+                self._chosen = scored.chosen(batches, size, seed, has_labels=has_labels)
+                return scored.loss if self._chosen else Loss()
+        return Loss()
 
     def steering_loss(self) -> Loss:
         gradients = self._gradients
@@ -142,6 +161,16 @@ class TaskSource:
         gradients = self._gradients
         drawn = draws(gradients.training_rows, gradients.batching(TRIED_ROWS)[1], [0], None)
         return for_model(gradients.usable(next(drawn)[0]), self._model)
+
+    def _chosen_gradient(self) -> tuple[float, int] | None:
+        """The loss of such rows says nothing of the others."""
+        if not self._chosen:
+            return None
+        numbers, weights = self._chosen.pop()
+        drawn = Drawn.of(self._gradients.training_rows, numbers)
+        with weighted(self._model, weights):
+            loss, skipped = self._gradients.next_gradient(iter([(drawn, drawn.batch)]))
+        return None if loss is None else (math.nan, skipped)
 
     def _counted(self) -> dict[int, int]:
         """The rows that train, if all classes are to count alike. A task's own loss may see to that already."""

@@ -23,6 +23,8 @@ from skerry.whole.parts import joined, parts_of
 
 Timer = Callable[[float], Callable[[], bool]]
 
+CHOOSING_VISITS = 3  # of other cells, in each of which a member may choose rows for as long as a gradient may take
+
 
 class Visitor:
     """Without `gradients` it can still write the correction."""
@@ -45,6 +47,7 @@ class Visitor:
                 self._replica, source, settings.coding, trainee.rows, training.least_rows, len(plan.cells)
             )
         self._is_at_last_pass, self._loaded = False, set[int]()
+        self._choosing_s = self._plan.gradient_s * min(CHOOSING_VISITS, max(1, len(plan.cells) - 1))
 
     def obey(self, errand: Errand, timer: Timer) -> Offer:
         replica, member = self._replica, self._member
@@ -62,6 +65,7 @@ class Visitor:
                     return Offer(addends=[joined(messages[block.number] for block in each.blocks) for each in parts])
             case Read():
                 if member and is_unscored:
+                    member.choose_rows(timer(self._choosing_s))
                     self._score(member)
                 return Offer(kinds=replica.kinds, reading=member.reading() if member else None)
             case Correct() if is_loaded:

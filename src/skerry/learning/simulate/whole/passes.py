@@ -1,10 +1,10 @@
 """Takes the fleet through its whole passes, cell after cell, by the course and the dealing of `merge.visits`."""
 
+import pickle
 import random
 import sys
 from collections import Counter
 from collections.abc import Callable, Mapping
-from itertools import cycle
 from typing import Any, NamedTuple
 
 from torch import Tensor
@@ -17,18 +17,21 @@ from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
+from skerry.learning.simulate.whole.shifts import Rota, Turn
 from skerry.learning.simulate.whole.worker import Sent, Worker
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
 from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes, unusable_bytes
+from skerry.storage.files import write_atomically
 from skerry.tasks.model import layout_of
 from skerry.whole.owner import Stepped
 from skerry.whole.steering import Reading, Steering, steer
 
 Weights = Mapping[str, Tensor]
 
-TRACES = 10
+TRACES, SAVES = 10, 20  # in a run
+_SAVED = "course", "steering", "_rota", "_spared", "_holders", "_counts", "_readings", "_random", "_ledger"
 
 
 class Passed(NamedTuple):
@@ -44,16 +47,24 @@ def take_passes(
     deaths: Mapping[int, float],
     outage: Outage,
     scores: Callable[[Weights], dict[str, float]],
-    records: Mapping[int, PassRecord],
+    records: dict[int, PassRecord],
 ) -> Passed:
-    """`allowance_bytes` is what each site may send. `deaths` has the progress at which a site is gone."""
-    run, traced = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths, outage), 0
-    for cell in cycle(range(len(fleet.setup.cells))):
-        if not run.visit(cell, records):
-            break
+    """`allowance_bytes` is what each site may send. `deaths` has the progress at which a site is gone.
+
+    A trial with a cache goes on from where the same trial was stopped, as if every site had restarted there.
+    """
+    run, path = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths, outage), fleet.setup.passes_file
+    if path and path.exists():
+        records |= run.restore(path.read_bytes())
+    traced, saved = (int(each * run.course.progress) for each in (TRACES, SAVES))
+    while run.visit(records):
+        if path and saved < (saved := int(SAVES * run.course.progress)):
+            write_atomically(path, run.saved(records))
         fleet.setup.tell("aligning", run.course.progress)
         if fleet.setup.trial.align.trace and traced < (traced := int(TRACES * run.course.progress)):
             print(f"{run.course.progress:.2f}", run.steering.pace, scores(run.weights()), file=sys.stderr, flush=True)
+    if path:
+        path.unlink(missing_ok=True)
     return Passed(run.weights(), run.steering.adjusts, run.figures())
 
 
@@ -77,12 +88,24 @@ class _Run:
         self.course, self.steering = rules.first(self._plan, len(self._cells)), Steering()
         self._spared: dict[int, float] = {}  # by each site, at its last roll call
         self._holders: dict[int, tuple[int, int]] = {}  # of each part's state, with its bytes
-        self._counts = Counter[str]()
+        self._counts, self._rota = Counter[str](), Rota(self._trial.whole.shifts, len(self._cells))
 
-    def visit(self, cell: int, records: Mapping[int, PassRecord]) -> bool:
+    def saved(self, records: Mapping[int, PassRecord]) -> bytes:
+        own = {name: getattr(self, name) for name in _SAVED}
+        return pickle.dumps((own, self._outage.course, records, self._gather(Worker.saved)))
+
+    def restore(self, saved: bytes) -> dict[int, PassRecord]:
+        """Returns the records."""
+        own, self._outage.course, records, blocks = pickle.loads(saved)
+        vars(self).update(own)
+        self._fleet.each_shard(worker.call, (Worker.restore, blocks))
+        return dict(records)
+
+    def visit(self, records: Mapping[int, PassRecord]) -> bool:
         """Returns False once there are no more."""
         plan, ledger, sizes = self._plan, self._ledger, self._sizes
-        furthest = max(self.course.progress, self.steering.furthest)
+        turn = self._rota.next_turn(self.course.progress, rules.visits_left(plan, self.course))
+        cell, furthest = turn.cell, max(self.course.progress, self.steering.furthest)
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > furthest)
         away = self._outage.away(self.course.progress)
         spares = {site: ledger.left(site) for site in alive if site in self._readings and site not in away}
@@ -104,7 +127,7 @@ class _Run:
         self.steering = steer(plan.settings, self.steering, readings, before.progress, after.progress - before.progress)
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
-        self._pass(cell, senders, lots)
+        self._pass(turn, senders, lots)
         self.course = absences.made_up(plan, self._outage.stakes, self._held(rules.ended(after, plan.visit_s)))
         return True
 
@@ -120,6 +143,9 @@ class _Run:
         sizes = {"whole": sum(means.values()), "most": float(ledger.spent.max()), "allowed": ledger.allowance_bytes}
         counts = {"whole_passes": course.passes, "progress": course.progress, "whole_h": course.elapsed_s / 3600}
         counts["retreats"] = self.steering.attempt.number
+        counts |= (
+            {"rounds_of_shifts": self._rota.rounds, "forgetting": self._rota.forgetting} if self._rota.rounds else {}
+        )
         return counts | self._counts | {f"{name}_models": each / model_bytes for name, each in (sizes | means).items()}
 
     def _held(self, course: Course) -> Course:
@@ -130,17 +156,18 @@ class _Run:
         took_s, back = outage.wait(course.progress, wait_s)
         return absences.held(outage.stakes, absences.noted(course, back, back), took_s)
 
-    def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
+    def _pass(self, turn: Turn, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""
-        ledger = self._ledger
+        ledger, cell = self._ledger, turn.cell
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
         for owner, part in ((lot.owners[0], part) for lot in lots for part in lot.parts if part in self._holders):
             ledger.fetch_state(*self._holders[part], owner)
-        changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost)
+        changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost, turn.coarseness)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         classes = self._outage.stakes.present(marked(self.course.missed))
         sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering, classes)
         self._readings |= {site: each.reading for site, each in sent.items()}
+        self._rota.note(turn, {site: each.reading.withheld for site, each in sent.items()})
         inboxes = ({block: {s: sent[s].messages[block] for s in present} for block in own} for own in self._hosted)
         found = self._fleet.scatter(worker.call, [(Worker.step, each, self.steering) for each in inboxes])
         stepped: dict[int, tuple[Stepped, int]] = {block: each for some in found for block, each in some.items()}

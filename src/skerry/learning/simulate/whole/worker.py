@@ -36,6 +36,18 @@ class Sent(NamedTuple):
     reading: Reading  # for the member's next visit
 
 
+class Saved(NamedTuple):
+    """Of one block."""
+
+    state: bytes
+    views: dict[int, bytes]  # by cell
+
+
+class Unmeasured(TaskSource):
+    def fit(self, least_rows: int) -> None:
+        return None
+
+
 class Worker:
     def __init__(self, setup: Setup, base: Mapping[str, Tensor], sites: Sequence[int], unmoved: set[str]) -> None:
         self._trial, self._plan, self._settings = (trial := setup.trial), setup.visits, setup.visits.settings
@@ -51,12 +63,11 @@ class Worker:
             data = setup.data(info := setup.info(site))
             if setup.admits(info, data):
                 gradients = setup.gradients(model, data, info, batch_rows)
-                source = TaskSource(gradients, model, site, setup.metric)
+                source = (TaskSource if trial.whole.fits else Unmeasured)(gradients, model, site, setup.metric)
                 sizes = row_count(data), least_rows, len(setup.cells)
                 self._members[site] = Member(self._replica, source, self._settings.coding, *sizes)
         self._views: dict[int, list[View]] = defaultdict(lambda: list(map(View.first, self._blocks)))  # by cell
         self._states: dict[int, State] = {}
-        self._passes = 0
 
     def readings(self) -> dict[int, Reading]:
         return {site: member.reading() for site, member in self._members.items()}
@@ -69,11 +80,25 @@ class Worker:
     def begin(self, blocks: Sequence[int]) -> None:
         self._states = {number: State(self._blocks[number], self._settings) for number in blocks}
 
-    def changes_for(self, cell: int, lost: Sequence[int]) -> dict[int, bytes]:
+    def saved(self) -> dict[int, Saved]:
+        return {
+            number: Saved(state.write(), {cell: views[number].write() for cell, views in self._views.items()})
+            for number, state in self._states.items()
+        }
+
+    def restore(self, saved: Mapping[int, Saved]) -> None:
+        for block in self._blocks:
+            if block.number in self._states:
+                self._states[block.number] = State.read(block, self._settings, saved[block.number].state)
+            for cell, view in saved[block.number].views.items():
+                self._views[cell][block.number] = View.read(block, view)
+
+    def changes_for(self, cell: int, lost: Sequence[int], coarseness: float) -> dict[int, bytes]:
         views = self._views[cell]
         for number in self._states.keys() & lost:
             self._states[number] = State(self._blocks[number], self._settings, views[number].weights)
-        return {number: owner.change_for(views[number], state) for number, state in self._states.items()}
+        states = self._states.items()
+        return {number: owner.change_for(views[number], state, coarseness=coarseness) for number, state in states}
 
     def send(
         self, cell: int, changes: Mapping[int, bytes], members: Sequence[int], steering: Steering, present: Present
@@ -81,7 +106,6 @@ class Worker:
         own = {site: self._members[site] for site in members if site in self._members}
         views = self._views[cell] = [view.changed(changes[view.block.number]) for view in self._views[cell]]
         self._replica.load((view.block, view.weights) for view in views)
-        self._passes += 1
         with (
             quick_products(layout_of(self._model)),
             torch.autocast(self._device.type, torch.bfloat16, self._trial.align.bfloat16),
@@ -111,9 +135,11 @@ class Worker:
 
     def _messages(self, site: int, steering: Steering, present: Present) -> list[bytes]:
         """A member whose gradient is unsound sits the pass out."""
-        seed = int(np.random.SeedSequence([self._trial.seed, site, self._passes]).generate_state(1)[0])
+        seed = int(np.random.SeedSequence([self._trial.seed, site, steering.visits]).generate_state(1)[0])
         (torch.default_generator.manual_seed if self._device.type == "cpu" else torch.manual_seed)(seed)  # for dropout
         messages = self._members[site].send(steering, self._plan.rows, present=present)
+        if messages:
+            self._members[site].choose_rows(pool=self._trial.whole.pool)
         self._members[site].score_view()
         return messages or [b""] * len(self._blocks)
 

@@ -1,0 +1,133 @@
+"""A member chooses the rows of its next pass by their errors, and its gradient stays that of all its rows."""
+
+import math
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from skerry.data.batches import IGNORED, Rows, as_data, take
+from skerry.formats.class_shares import FleetMix
+from skerry.formats.whole import CodingSettings, WholeSettings
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.whole.choosing import POOL, Pool
+from skerry.learning.whole.member import Member
+from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.task_source import TaskSource
+from skerry.tasks.loading import SiteInfo
+from skerry.whole.steering import Steering
+from tests.trainer.test_bad_rows import task_with
+
+ROWS, VISIT = 4000, 128
+
+
+def rare_faults(every=50, wrong=0.0, unknown=0.0):
+    torch.manual_seed(0)
+    labels = (torch.arange(ROWS) % every == 0) * torch.randint(1, 3, (ROWS,))
+    features = torch.randn(ROWS, 3) + 2 * labels[:, None]
+    labels = torch.where(torch.rand(ROWS) < wrong, torch.randint(3, (ROWS,)), labels)
+    return features, labels.masked_fill(torch.rand(ROWS) < unknown, IGNORED)
+
+
+def cautious(kind=nn.Linear):
+    """It takes every row for a healthy one."""
+    model = kind(3, 3)
+    model.weight.data *= 0.1
+    model.bias.data = torch.tensor([5.0, 0, 0])
+    return model
+
+
+def source_of(data, model, loss=None):
+    task = task_with(loss)
+    task.fleet_mix = lambda: FleetMix((0.9, 0.05, 0.05))
+    gradients = TaskGradients(task, model, data, SiteInfo(0, 600, "a", "", 0), VISIT)
+    return gradients, TaskSource(gradients, model, 0, None)
+
+
+def errors(data, model, pool=POOL):
+    """Of 300 passes' gradients, against the length of the one on all rows that train. And that of their mean loss."""
+    gradients, source = source_of(data, model)
+    model.zero_grad()
+    true_loss = gradients.backward(take(gradients.training_rows, torch.arange(len(gradients.training_rows))))
+    true, found, losses = model.weight.grad.clone(), [], []
+    for visit in range(301):
+        assert source.begin_pass(Steering(visits=visit), VISIT) == VISIT
+        loss = source.backward()
+        found.append((model.weight.grad - true).flatten() / true.norm())
+        pooled = source.choose(VISIT, pool, lambda: True)
+        losses.append((pooled if pooled.rows else loss).mean)
+    return torch.stack(found[1:]), sum(losses) / len(losses) / true_loss - 1
+
+
+@pytest.mark.parametrize(
+    "faults", [{}, {"every": 7}, {"wrong": 0.05}, {"unknown": 0.5}], ids=["rare", "common", "wrong", "unknown"]
+)
+def test_a_pass_has_the_plain_gradient_and_loss_with_far_less_noise(faults):
+    data, model = Rows(*rare_faults(**faults)), cautious()
+    (found, loss), (plain, _) = errors(data, model), errors(data, model, pool=1)
+    assert found.mean(0).norm() < 0.01 and abs(loss) < 0.01
+    assert found.norm() < plain.norm() / 2
+
+
+def test_so_has_a_regression_with_outliers_to_one_side():
+    features, labels = rare_faults()
+    data, model = Rows(features, 0.1 * torch.randn(ROWS, 3) + 10 * labels[:, None]), nn.Linear(3, 3)
+    model.weight.data *= 0.1
+    model.bias.data *= 0.1
+    (found, loss), (plain, _) = errors(data, model), errors(data, model, pool=1)
+    assert found.mean(0).norm() < 0.01 and abs(loss) < 0.01 and found.norm() < plain.norm() / 2
+
+
+def test_rows_that_cannot_be_read_are_never_chosen_and_spoil_no_others():
+    features, labels = rare_faults()
+    features[3::40] = math.nan
+    found, _ = errors(as_data((features, labels), "rows"), cautious())
+    assert found.mean(0).norm() < 0.015 and found.norm() < errors(Rows(*rare_faults()), cautious(), 1)[0].norm() / 2
+
+
+def test_no_row_is_chosen_twice_and_every_one_can_be():
+    losses = np.r_[np.full(10, 9.0), np.zeros(590)]
+    chosen = [Pool(torch.arange(600), losses).chosen(2, 50, (seed,), has_labels=True) for seed in range(200)]
+    numbers = [{*first.numbers.tolist(), *second.numbers.tolist()} for first, second in chosen]
+    assert all(len(each) == 100 and each >= {*range(10)} for each in numbers) and len(set().union(*numbers)) == 600
+
+
+class Centred(nn.Linear):
+    def forward(self, rows):
+        return super().forward(30 * (rows - rows.mean(0)))
+
+
+def own_loss(model, batch):
+    return nn.functional.cross_entropy(model(batch[0]), batch[1], torch.tensor([1.0, 9, 9]))
+
+
+@pytest.mark.parametrize(
+    ("model", "loss", "chooses"),
+    [
+        (cautious, None, True),
+        (cautious, own_loss, False),
+        (lambda: cautious(Centred), None, False),
+        (lambda: nn.Sequential(nn.BatchNorm1d(3), cautious()), None, False),
+    ],
+    ids=["plain", "own loss", "centred", "BatchNorm"],
+)
+def test_whatever_sees_a_whole_batch_gets_batches_of_the_sites_own_mix(model, loss, chooses):
+    data, model, shares = Rows(*rare_faults()), model(), []
+    gradients, source = source_of(data, model, loss)
+    member = Member(Replica(model, WholeSettings()), source, CodingSettings(), ROWS, 48, cells=2)
+    backward = gradients.backward
+    gradients.backward = lambda batch: shares.append(float((batch[1] > 0).float().mean())) or backward(batch)
+    for visit in range(20):
+        assert member.send(Steering(visits=visit), VISIT)
+        member.choose_rows()
+        assert member.reading().trained.rows == VISIT * (POOL if chooses else 1)
+    assert (np.mean(shares) > 0.08) if chooses else (np.mean(shares) < 0.03)
+
+
+def test_a_slow_member_chooses_only_as_many_as_it_had_time_for_and_stops_in_time():
+    data, model = Rows(*rare_faults()), cautious()
+    member = Member(Replica(model, WholeSettings()), source_of(data, model)[1], CodingSettings(), ROWS, 48, cells=2)
+    member.send(Steering(), 8 * VISIT, has_time=lambda: False)
+    member.choose_rows(iter([True, True, False]).__next__)
+    assert member.reading().trained.rows == 3 * VISIT
