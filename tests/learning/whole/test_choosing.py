@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 from skerry.data.batches import IGNORED, Rows, as_data, take
+from skerry.data.sifting import shuffled_draws
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.whole import CodingSettings, WholeSettings
 from skerry.learning.align.task_gradients import TaskGradients
@@ -45,14 +46,14 @@ def source_of(data, model, loss=None):
     return gradients, TaskSource(gradients, model, 0, None)
 
 
-def errors(data, model, pool=POOL):
+def errors(data, model, pool=POOL, progress=1.0):
     """Of 300 passes' gradients, against the length of the one on all rows that train. And that of their mean loss."""
     gradients, source = source_of(data, model)
     model.zero_grad()
     true_loss = gradients.backward(take(gradients.training_rows, torch.arange(len(gradients.training_rows))))
     true, found, losses = model.weight.grad.clone(), [], []
     for visit in range(301):
-        assert source.begin_pass(Steering(visits=visit), VISIT) == VISIT
+        assert source.begin_pass(Steering(visits=visit, furthest=progress), VISIT) == VISIT
         loss = source.backward()
         found.append((model.weight.grad - true).flatten() / true.norm())
         pooled = source.choose(VISIT, pool, lambda: True)
@@ -63,39 +64,53 @@ def errors(data, model, pool=POOL):
 @pytest.mark.parametrize(
     "faults", [{}, {"every": 7}, {"wrong": 0.05}, {"unknown": 0.5}], ids=["rare", "common", "wrong", "unknown"]
 )
-def test_a_pass_has_the_plain_gradient_and_loss_with_far_less_noise(faults):
+def test_a_last_pass_has_the_plain_gradient_and_loss_with_far_less_noise(faults):
     data, model = Rows(*rare_faults(**faults)), cautious()
     (found, loss), (plain, _) = errors(data, model), errors(data, model, pool=1)
     assert found.mean(0).norm() < 0.01 and abs(loss) < 0.01
     assert found.norm() < plain.norm() / 2
 
 
-def test_so_has_a_regression_with_outliers_to_one_side():
+def test_so_has_any_pass_of_a_regression_with_outliers_to_one_side():
     features, labels = rare_faults()
     data, model = Rows(features, 0.1 * torch.randn(ROWS, 3) + 10 * labels[:, None]), nn.Linear(3, 3)
     model.weight.data *= 0.1
     model.bias.data *= 0.1
-    (found, loss), (plain, _) = errors(data, model), errors(data, model, pool=1)
+    (found, loss), (plain, _) = errors(data, model, progress=0.0), errors(data, model, pool=1)
     assert found.mean(0).norm() < 0.01 and abs(loss) < 0.01 and found.norm() < plain.norm() / 2
 
 
 def test_rows_that_cannot_be_read_are_never_chosen_and_spoil_no_others():
     features, labels = rare_faults()
     features[3::40] = math.nan
-    found, _ = errors(as_data((features, labels), "rows"), cautious())
-    assert found.mean(0).norm() < 0.015 and found.norm() < errors(Rows(*rare_faults()), cautious(), 1)[0].norm() / 2
+    data, model = as_data((features, labels), "rows"), cautious()
+    draws, row_losses = shuffled_draws(data, VISIT, [0]), source_of(data, model)[0].row_losses
+    pool = Pool.scored(data, draws, torch.no_grad()(row_losses), POOL, lambda: True)
+    assert 0.95 * POOL * VISIT < len(pool.numbers) < POOL * VISIT
+    losses = nn.functional.cross_entropy(model(features[pool.numbers]), labels[pool.numbers], reduction="none")
+    assert pool.losses == pytest.approx(losses.tolist(), rel=1e-4)
 
 
 def test_no_row_is_chosen_twice_and_every_one_can_be():
     losses = np.r_[np.full(10, 9.0), np.zeros(590)]
-    chosen = [Pool(torch.arange(600), losses).chosen(2, 50, (seed,), has_labels=True) for seed in range(200)]
+    chosen = [Pool(torch.arange(600), losses).chosen(2, 50, (seed,), "classes", 1.0) for seed in range(200)]
     numbers = [{*first.numbers.tolist(), *second.numbers.tolist()} for first, second in chosen]
     assert all(len(each) == 100 and each >= {*range(10)} for each in numbers) and len(set().union(*numbers)) == 600
 
 
+@pytest.mark.parametrize(("progress", "near"), [(0.0, 2.5), (0.8, 1.5), (1.0, 1.0)])
+def test_near_misses_count_for_more_until_the_end_and_far_ones_never(progress, near):
+    """A row that stays wrong is chosen in every pass, and must not count for more than if it came in turn."""
+    losses = np.r_[np.full(10, 9.0), np.full(10, 1.0), np.full(580, 0.01)]
+    (batch,) = Pool(torch.arange(600), losses).chosen(1, 100, (0,), "classes", progress)
+    counts = torch.zeros(600).index_add(0, batch.numbers, batch.weights) * 600 / 100
+    assert counts[:10].tolist() == pytest.approx([1.0] * 10)
+    assert counts[10:20].min() >= 0.999 * near and counts[10:20].max() <= near**1.5 * 1.25
+
+
 class Centred(nn.Linear):
     def forward(self, rows):
-        return super().forward(30 * (rows - rows.mean(0)))
+        return super().forward(rows - rows.mean(0))
 
 
 def own_loss(model, batch):

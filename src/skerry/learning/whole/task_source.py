@@ -69,7 +69,7 @@ class TaskSource:
         self._chances: Tensor | None = None
         self._classes: dict[int, int] | None = None
         self._labels: Tensor | None = None
-        self._batch_rows = self._visit = 0
+        self._batch_rows, self._visit, self._progress = 0, 0, 0.0
         self._compared: list[Any] = []
 
     @property
@@ -90,7 +90,7 @@ class TaskSource:
         if self._classes is None or not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
         count, self._batch_rows = gradients.batching(rows)
-        self._visit, self._compared = visit_of(steering), []
+        self._visit, self._progress, self._compared = visit_of(steering), steering.furthest, []
         has_worths = bool(classes) and max(classes) < len(steering.worths)
         self.shift.is_drawn = has_worths
         self._chosen = self._chosen if has_worths == (self._chances is not None) else []
@@ -127,8 +127,8 @@ class TaskSource:
             draws, self._batches = self._batches, None  # reading may fail, and end the iterator
             scored, self._batches = Pool.scored(data, draws, gradients.row_losses, most, has_time), draws
             if scored:
-                has_labels, seed = gradients.objective.kind != "quantities", (self._site, self._visit)
-                self._chosen = scored.chosen(batches, size, seed, has_labels=has_labels)
+                seed = self._site, self._visit
+                self._chosen = scored.chosen(batches, size, seed, gradients.objective.kind, self._progress)
                 return scored.loss if self._chosen else Loss()
         return Loss()
 
