@@ -16,6 +16,7 @@ from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
 from skerry.tasks.conversion import measure_scales, readings_of
 from skerry.tasks.data_check import loss_note
+from skerry.tasks.fit import check_fit
 from skerry.tasks.model import describe_run, initial_model
 from skerry.tasks.objective import Objective
 from skerry.trainer import jobs
@@ -52,6 +53,13 @@ def loss(model, batch): return F.{}(model(batch[0])[batch[2]], batch[1][batch[2]
 """
 REFUSED = {
     "its own loss": (OWN_LOSS, "(predicts=skerry.Classes())"),
+    "gradients in the loss": (
+        """def loss(model, batch):
+    fit = F.cross_entropy(model(x := batch[0].clone().requires_grad_()), batch[1])
+    return fit + 0.1 * torch.autograd.grad(fit, x, create_graph=True)[0].square().sum()
+""",
+        "(predicts=skerry.Classes())",
+    ),
     "weights last": (WEIGHTED, "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1]))"),
     "a mask last": (
         MASKED.format("torch.where(OK, Y, 1 - Y)", "cross_entropy"),
@@ -92,6 +100,7 @@ def test_plan_prints_the_line_with_which_a_task_is_right(tmp_path, name):
         ("Y = (X[:, :2] > 0).float()", "flags"),
         ("Y = X[:, :2]", "quantities"),
         ("Y = (X[:, :2] > 0).float()\nloss = nn.HuberLoss()", "quantities"),
+        ("del heldout\ndef site_data(site): return X, site.index * X[:, :2]", "quantities"),
         (OWN_LOSS + "def metrics(model, data): return {}", "something that only"),
         ("def site_data(site): open('/no/rows')", "open"),
     ],
@@ -234,3 +243,11 @@ def site_data(site): return X, X[:, :2].masked_fill(X[:, 2:] > 0.8, -9999), 1 + 
     readings = readings_of(model)
     assert jobs.run_job("train", site.bundle) is None
     assert {place: each.had_far.any() for place, each in readings.columns.items()} == {-2: False, -1: False}
+
+
+def test_a_site_is_refused_if_its_shares_would_train_as_the_flags_that_plan_saw_elsewhere(tmp_path):
+    task = task_with(tmp_path, "Y = (X[:, :2] > 0).float()")
+    model, rows = task.build_model(), task.site_data(SITE)
+    assert task.objective(model, rows).kind == "flags"
+    rows.labels = rows.features[:, :2].sigmoid()
+    assert "Quantities()" in printed_line(lambda: check_fit(task, model, rows, "north"))

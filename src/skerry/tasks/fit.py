@@ -14,7 +14,7 @@ from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.tasks.checks.losses import broadcast_refusal
-from skerry.tasks.checks.meaning import meaning_refusal
+from skerry.tasks.checks.meaning import meaning_refusal, unplanned_flags_refusal
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.own_losses import has_units
@@ -35,6 +35,9 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
             breach(model)
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
         if refusal := meaning_refusal(objective, model, data, f"{task.name}: {place}"):
+            raise refusal
+        are_taken_for_flags = objective.kind == "flags" and task.kind_source in ("the plan", "its rows")
+        if are_taken_for_flags and (refusal := unplanned_flags_refusal(objective, some_rows(data, model), place)):
             raise refusal
         is_wrapped = task.loss and isinstance(model, Standardized) and model.targets is not None
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough

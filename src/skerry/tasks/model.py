@@ -2,6 +2,7 @@
 
 import copy
 import logging
+import math
 import random
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -48,7 +49,7 @@ from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
-MEASURED_BATCHES = 32
+MEASURED_BATCHES, TRIED_SITES = 32, 8
 UNLIKE = (
     "init_from: this run does not surely start as its parent: %s. "
     "It will not be compared with the parent, and may lose a class that has no rows."
@@ -61,14 +62,22 @@ _seeding = threading.Lock()  # the generators that `build_model` may draw on bel
 
 
 def initial_model(
-    task: Task, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None, standardize: bool = True
+    task: Task,
+    seed: int,
+    init_from: str | Path | None = None,
+    site: SiteInfo | None = None,
+    standardize: bool = True,
+    others: Sequence[SiteInfo] = (),
 ) -> nn.Module:
-    """The same weights at every site, traced and ready to train in a fleet. Tracing may look at the rows of `site`."""
+    """The same weights at every site, traced and ready to train in a fleet.
+
+    Tracing may look at the rows of `site`. If those do not show what the task predicts, the rows of `others` may.
+    """
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
     twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
     check_patterns(task.contract, model, task.name)
-    _settle_kind(task, twin, reversed(sources))
+    _settle_kind(task, twin, [*reversed(sources), *(partial(task.site_data, each) for each in others)])
     if parent:
         _check_contract_goes_on(task, parent)
     loaded = _loaded_weights(model, twin)
@@ -183,8 +192,9 @@ def unconverted_model(task: Task, seed: int) -> nn.Module:
 
 
 def fleets_model(fleet: Fleet, task: Task) -> nn.Module:
-    training = fleet.training
-    return initial_model(task, fleet.run.seed, training.init_from, fleets_site(fleet, 0), training.standardize)
+    training, count = fleet.training, len(fleet.sites)
+    first, *others = (fleets_site(fleet, index) for index in range(0, count, math.ceil(count / TRIED_SITES)))
+    return initial_model(task, fleet.run.seed, training.init_from, first, training.standardize, others)
 
 
 def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:

@@ -221,9 +221,9 @@ def _slopes(loss: Loss, model: nn.Module, batch: Any, parts: Parts, outputs: Ten
     """Of the loss by these outputs. Raises unless it calls the model with the contract's inputs."""
     outputs, inputs = outputs.detach().requires_grad_(), [*leaves((parts.args, parts.kwargs))]
 
-    def made_up(_: nn.Module, args: Any, kwargs: Any, __: Any) -> Tensor:
+    def made_up(_: nn.Module, args: Any, kwargs: Any, real: Tensor) -> Tensor:
         torch.testing.assert_close([*leaves((args, kwargs))], inputs, equal_nan=True, check_dtype=False)
-        return outputs.clone()
+        return outputs + 0 * real.nan_to_num(0, 0, 0)  # a loss may take their gradient by the inputs
 
     with model.register_forward_hook(made_up, with_kwargs=True):
         copies = (each.clone() if isinstance(each, Tensor) else each for each in leaves(batch))

@@ -56,6 +56,17 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
     return refusal
 
 
+def unplanned_flags_refusal(objective: Objective, batch: Any, place: str) -> BadInput | None:
+    """For flags that nobody has stated, and that another site's 0s and 1s have been taken for."""
+    written = objective.contract.parts(batch)
+    if written and ((labels := written.targets).isfinite() & (labels != 0) & (labels != 1)).any():
+        return BadInput(
+            f"{place} has other labels than 0 and 1, which were taken for flags. If they are flags all the same, write "
+            f"Flags() below. If they are quantities, {line_to_add(objective.contract, 'predicts=skerry.Quantities()')}"
+        )
+    return None
+
+
 def _outputs(objective: Objective, model: nn.Module, parts: Parts) -> Any:
     """With a graph that shows each step, as that of a compiled model does not."""
     eagerly = torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
