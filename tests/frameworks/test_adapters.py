@@ -85,7 +85,13 @@ def test_an_error_in_a_step_reaches_the_run(run):
 
 
 @pytest.mark.parametrize(
-    "setting", [{"gradient_accumulation_steps": 2}, {"auto_find_batch_size": True}, {"load_best_model_at_end": True}]
+    "setting",
+    [
+        {"gradient_accumulation_steps": 2},
+        {"auto_find_batch_size": True},
+        {"load_best_model_at_end": True},
+        {"train_sampling_strategy": "group_by_length"},
+    ],
 )
 def test_settings_of_the_trainer_that_would_mislead_the_run_are_refused(tmp_path, setting):
     from transformers import TrainingArguments

@@ -311,6 +311,16 @@ def test_a_loss_that_cannot_be_checked_is_named(lone):
     assert "could not check" in site.statuses[-1].problem
 
 
+def test_a_check_that_runs_out_of_memory_is_named_and_stops_nothing(lone, monkeypatch):
+    def full(*_):
+        raise torch.OutOfMemoryError
+
+    monkeypatch.setattr("skerry.trainer.own_loop.OwnLoop.loss", full)
+    with pytest.warns(UserWarning, match="could not check"):
+        train(site := lone())
+    assert site.last().label.steps == 50
+
+
 def test_a_stated_loss_does_not_silently_undo_any_class_anywhere(lone):
     with pytest.raises(BadInput, match='Give loss="task"'):
         train(lone(more="ANY_CLASS_ANYWHERE = True"), loss=OTHER_LOSSES["class weights"][1])

@@ -23,6 +23,7 @@ _NEEDED = {
     "gradient_accumulation_steps": (1, "The Trainer would read batches ahead, and skerry adds up batches itself"),
     "load_best_model_at_end": (False, "It would overwrite what came from other sites"),
     "auto_find_batch_size": (False, "It would begin the training again in mid-run"),
+    "train_sampling_strategy": ("random", "skerry draws the rows itself"),
 }
 
 
@@ -33,8 +34,8 @@ def train(bundle: str | Path, trainer: Any, **options: Any) -> Manifest:
     """
     arguments = trainer.args
     for name, (value, why) in _NEEDED.items():
-        if getattr(arguments, name) != value:
-            raise BadInput(f"Set {name}={value} in the TrainingArguments. {why}.")
+        if getattr(arguments, name, value) != value:
+            raise BadInput(f"Set {name}={value!r} in the TrainingArguments. {why}.")
     loader, initial_values = checked_loader(trainer.get_train_dataloader()), trainer.set_initial_training_values
     own_steps = arguments.max_steps if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs * len(loader))
     plan, limit = opened(bundle).plan, own_steps

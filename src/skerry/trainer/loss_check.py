@@ -15,7 +15,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data.devices import device_of, is_device_error
+from skerry.data.devices import device_of, is_device_error, tolerated
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining, describe_error
 from skerry.tasks.model import load_tensors, tensors_of
@@ -54,15 +54,25 @@ class LossCheck:
         if self._batches < self._due:
             yield
             return
-        if (twin := self._twin()) is None:
+        if (prepared := self._prepared(batch)) is None:
             self._warn(UNCHECKED)
             yield
             return
-        load_tensors(twin.to(device_of(self._model)), tensors_of(self._model))
-        given, random = copy.deepcopy(batch), random_state()
-        with self._gradients(twin) as found:
+        with self._gradients(prepared[0]) as found:
             yield
-        self._note(self._compare(twin, given, random, found), steps)
+        try:
+            is_same = self._compare(*prepared, found)
+        except torch.OutOfMemoryError:
+            is_same = None
+        self._note(is_same, steps)
+
+    def _prepared(self, batch: Any) -> tuple[nn.Module, Any, dict[str, Any]] | None:
+        """The twin stays on the CPU until the loop has freed its activations."""
+        with tolerated():
+            if (twin := self._twin()) is not None:
+                load_tensors(twin, tensors_of(self._model))
+                return twin, copy.deepcopy(batch), random_state()
+        return None
 
     def _note(self, is_same: bool | None, steps: int) -> None:
         self._tries, self._differing = self._tries + 1, self._differing + 1 if is_same is False else 0
@@ -84,7 +94,7 @@ class LossCheck:
         arrived, found = Gradients(), Gradients()
 
         def arrive(name: str, gradient: Tensor) -> None:
-            arrived[name] = gradient.detach().to_dense().clone()
+            arrived[name] = gradient.detach().to_dense().to("cpu", copy=True)
 
         def add(name: str, _: Tensor) -> None:
             for path, module in twin.named_modules() if not found else ():
@@ -109,7 +119,7 @@ class LossCheck:
             ours.values.copy_(theirs.values)
             if isinstance(ours, OutputScaler) and isinstance(theirs, OutputScaler):
                 ours.load_state_dict(theirs.state_dict())
-        self._found, device = DIFFERS, device_of(twin).type
+        self._found, device = DIFFERS, device_of(twin.to(device_of(self._model))).type
         for half in None, torch.bfloat16, torch.float16:
             twin.zero_grad()
             try:
@@ -119,14 +129,14 @@ class LossCheck:
                         loss = self._loss(twin, copy.deepcopy(batch))
                     torch.autograd.backward(loss)
             except Exception as error:
-                if is_device_error(error):
+                if is_device_error(error) or isinstance(error, torch.OutOfMemoryError):
                     raise
                 if half is None:
                     self._found = f"The task's loss fails on the loop's batches: {describe_error(error)}. {_UPGRADE}"
                 return False
             weights = dict(twin.named_parameters())
             if _are_parallel(
-                found, {name: grad.to_dense() for name in found if (grad := weights[name].grad) is not None}
+                found, {name: grad.to_dense().cpu() for name in found if (grad := weights[name].grad) is not None}
             ):
                 return True
         return False
