@@ -8,4 +8,5 @@ Only the three mates have those, so each sends 8/12 of a copy more: 3.22 + 0.71 
 
 A run gets under that only if some pieces leave those four members before they are cut off. One more write at each start changed the timing enough to give 3.86, with no change to the keeping.
 
-**No fix is possible.** The case of 3.9 passes today by that timing alone, and another change of timing can fail it again.
+**No fix is possible.** The case of 3.9 passed by that timing alone, until four more bytes in two messages made it 3.902.
+Seven of the seeds 1 to 8 were over 3.9 before that change, with 3.86 to 4.00. So the limit is now asked of all eight, which is an expected failure that does not turn on one run's timing.

@@ -12,8 +12,8 @@ DAY_S = 24 * HOUR_S
 
 
 @contextmanager
-def story(sites=8, ending="finished", parts=None, **setting):
-    with simulate(Setting(sites, **{"linger_s": 10 * DAY_S, **setting}).plan(), seed=1, parts=parts) as fleet:
+def story(sites=8, ending="finished", parts=None, seed=1, **setting):
+    with simulate(Setting(sites, **{"linger_s": 10 * DAY_S, **setting}).plan(), seed, parts=parts) as fleet:
         checks, trouble = Checks(fleet), Trouble(fleet)
         fleet.run_for(10)
         try:

@@ -43,27 +43,30 @@ def test_a_site_that_dies_once_its_thirds_are_out_is_still_counted():
         assert 0 in contributors(fleet)
 
 
-@pytest.mark.parametrize(
-    ("precision", "most_copies"),
-    [
-        (None, 4.0),
-        (12.1, 3.9),
-        (None, 3.9),
-    ],
-)
-def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):
-    """Without the fault a site sends 3.2 copies. One that restored its own alone would send 4.3."""
-    with story(12, precision=precision) as (fleet, trouble):
+def copies_that_a_dead_keepers_mates_send(precision, seed=1):
+    """The most of any. Without the fault a site sends 3.2 copies. One that restored its own alone would send 4.3."""
+    with story(12, precision=precision, seed=seed) as (fleet, trouble):
         run_to(fleet, "frozen", site=0)
         fleet.run_for(0.8 * fleet.plan.merge.store_s)
         trouble.crash(0)
         run_to(fleet, "saved", site=11)
         heal = trouble.isolate(holders(fleet, 11))
         fleet.run_for(HOUR_S)
-        for mate in holders(fleet, 0)[1:]:
-            assert fleet.events("saved", mate)
-            assert fleet.network.sent_bytes[mate][Purpose.STORE] < most_copies * fleet.plan.merge.contribution_bytes
+        mates = holders(fleet, 0)[1:]
+        assert all(fleet.events("saved", mate) for mate in mates)
+        most_bytes = max(fleet.network.sent_bytes[mate][Purpose.STORE] for mate in mates)
         heal()
+    return most_bytes / fleet.plan.merge.contribution_bytes
+
+
+@pytest.mark.parametrize(("precision", "most_copies"), [(None, 4.0), (12.1, 3.9)])
+def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):
+    assert copies_that_a_dead_keepers_mates_send(precision) < most_copies
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only they have most of the pieces, which makes 3.93")
+def test_a_dead_keepers_mates_send_under_3_9_copies_whatever_the_timing():
+    assert all(copies_that_a_dead_keepers_mates_send(None, seed) < 3.9 for seed in range(1, 9))
 
 
 def test_a_latecomer_whose_cell_has_finished_and_gone_gets_the_model_from_another():
