@@ -44,7 +44,9 @@ class Pool:
         self._whole: Data | None = None  # otherwise each site's part of a batch is taken by itself, which is quicker
         if len(tables := [data for data in sites if isinstance(data, Rows)]) == len(sites):
             self._whole = Rows(*map(torch.cat, ([t.features for t in tables], [t.labels for t in tables])))
-        elif isinstance(first := sites[0], Guarded) and (first.collate or objective.own_loss):
+        elif isinstance(first := sites[0], Guarded) and (
+            first.collate or objective.own_loss or objective.contract.has_split
+        ):
             self._whole = Guarded(ConcatDataset(self._sites), first.place, first.collate, first.takes_gaps)
 
     def take(self, indexes: Tensor, sites: Tensor) -> tuple[Any, Tensor]:
