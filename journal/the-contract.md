@@ -35,7 +35,8 @@ labels, and `Quantities()` for one that masks a code.
   has the signs of an absolute error. So the same trial only words the refusal.
 - **Take a task with a loss for `Other()`.** Nothing would be refused, but a classifier would lose its scores and the
   keeping of its rare classes in silence. It is the default only beside `metrics`, with a warning if the labels look
-  usual, and it is refused after a parent that has classes.
+  usual, and it is refused after any parent that may have classes. At first that took a record of
+  them, and a run from a plain file lost an absent fault in silence: a recall of 0 for 94.8.
 - **Refuse float labels of 0 and 1,** as first drafted. They are how PyTorch's users write flags, and a plain task must
   need no contract. `plan` takes them for flags, once and for all sites, and prints that. A site by itself never does.
 - **Keep the sites' vote.** Until it was settled, a site trained by a loss that suited both kinds, and sent the seal sums

@@ -4,7 +4,11 @@ import torch
 from click.testing import CliRunner
 
 from skerry.cli.main import main
+from skerry.data.batches import as_data
 from skerry.rehearsal.muon import Muon
+from skerry.rehearsal.pooled import Pool
+from skerry.tasks.contract import Contract
+from skerry.tasks.objective import Objective
 from tests.fleets import write_fleet
 
 # The second feature gives away the site, and so its usual label. Only a learner that adjusts for that will ignore it.
@@ -62,3 +66,10 @@ def test_a_baseline_needs_heldout_rows(tmp_path):
     result = run(tmp_path, TASK)
     assert result.exit_code == 2
     assert "heldout()" in result.stderr
+
+
+def test_the_baseline_pools_rows_that_only_the_contract_can_split():
+    sites = [as_data([{"name": "T07", "x": torch.ones(2), "y": site}] * 4, "rows") for site in range(2)]
+    pool = Pool(sites, Objective("classes", None, Contract(split=lambda batch: (batch["x"], batch["y"]))))
+    batch, _ = pool.take(torch.tensor([0, 1, 5]), torch.tensor([0, 0, 1]))
+    assert pool.objective.targets(batch).tolist() == [0, 0, 1] and pool.label_counts.tolist() == [[4, 0], [0, 4]]

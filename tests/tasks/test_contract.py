@@ -1,10 +1,12 @@
 """What a task states in its contract, what is taken without one, and the lines that refusals print."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 import torch
 from click.testing import CliRunner
+from msgspec import UNSET
 from msgspec.structs import replace
 from safetensors.torch import save_file
 
@@ -13,7 +15,7 @@ from skerry.cli import plan
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.formats.class_shares import FleetMix
-from skerry.formats.lineage import Form, Taught
+from skerry.formats.lineage import Form, Inheritance, Taught
 from skerry.tasks.conversion import measure_scales, readings_of
 from skerry.tasks.data_check import loss_note
 from skerry.tasks.fit import check_fit
@@ -51,6 +53,10 @@ OK = X[:, 1] > -1.5
 def site_data(site): return X, {}, OK
 def loss(model, batch): return F.{}(model(batch[0])[batch[2]], batch[1][batch[2]])
 """
+FIRST_IS_OK = """
+Y = (X[:, :2] > 0).float()
+def loss(m, b): return F.binary_cross_entropy_with_logits(m(b[0]), (torch.tensor([1, 0]) - b[1]).abs())
+"""
 REFUSED = {
     "its own loss": (OWN_LOSS, "(predicts=skerry.Classes())"),
     "gradients in the loss": (
@@ -59,6 +65,15 @@ REFUSED = {
     return fit + 0.1 * torch.autograd.grad(fit, x, create_graph=True)[0].square().sum()
 """,
         "(predicts=skerry.Classes())",
+    ),
+    "labels from 1": (
+        "Y = Y + 1\ndef loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1] - 1)",
+        "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1] - 1))",
+    ),
+    "smoothed flags": (
+        "Y = (X[:, :2] > 0).float()\n"
+        "def loss(m, b): return F.binary_cross_entropy_with_logits(m(b[0]), 0.1 + 0.8 * b[1])",
+        "(predicts=skerry.Flags())",
     ),
     "weights last": (WEIGHTED, "(predicts=skerry.Classes(), split=lambda batch: (batch[0], batch[1]))"),
     "a mask last": (
@@ -122,6 +137,8 @@ def test_plan_prints_what_it_took_without_a_contract(tmp_path, text, found):
         (stating("Classes()").replace("CONTRACT", "contract"), "Name it CONTRACT"),
         ("CONTRACT = skerry.Classes()", r"Write CONTRACT = skerry.Contract\(...\)"),
         (stating("Classes()", "split=lambda batch: (batch[0], batch[1].sub_(1))"), "changes a tensor in place"),
+        (OWN_LOSS.replace("batch[1]", "1 - batch[1]") + stating("Classes()"), "towards other labels"),
+        (FIRST_IS_OK + stating("Flags()"), "towards other labels"),
         (stating("Other()"), "Define loss"),
     ],
 )
@@ -195,7 +212,7 @@ def test_the_default_loss_leaves_out_missing_targets():
     ("text", "message"),
     [
         (stating('Classes(["ice", "ok"])'), '"ok" is another output of may'),
-        (OWN_LOSS + "def metrics(model, data): return {}", "could forget some. Add CONTRACT"),
+        (OWN_LOSS + "def metrics(model, data): return {}", "could forget a class of may"),
     ],
 )
 def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_path, monkeypatch, text, message):
@@ -208,14 +225,37 @@ def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_pat
     initial_model(task_with(tmp_path, text + stating('Classes(["ok", "ice"])')), 0, parent)
 
 
-@pytest.mark.parametrize(("text", "kind"), [(OWN_LOSS, "other"), ("Y = (X[:, :2] > 0).float()", "flags")])
-def test_a_run_that_an_earlier_release_planned_goes_on_without_a_contract(tmp_path, monkeypatch, text, kind):
-    (path := tmp_path / "task.py").write_text(HEAD + text + stating("Other()") * (kind == "other"))
+def test_so_is_one_that_could_forget_the_classes_of_a_plain_file(tmp_path):
+    save_file(torch.nn.Linear(4, 2).state_dict(), parent := tmp_path / "parent.safetensors")
+    text = DICTS + "def metrics(model, data): return {}"
+    initial_model(
+        task_with(tmp_path, text + printed_line(lambda: initial_model(task_with(tmp_path, text), 0, parent))), 0, parent
+    )
+
+
+WITH_METRICS = OWN_LOSS + "def metrics(model, data): return {}"
+
+
+@pytest.mark.parametrize(
+    ("text", "inherited", "kind"),
+    [
+        (OWN_LOSS, None, "other"),
+        ("Y = (X[:, :2] > 0).float()", None, "flags"),
+        (WITH_METRICS, Inheritance(has_classes=True), "classes"),
+        (WITH_METRICS, Inheritance(has_quantities=True), "other"),
+        (WITH_METRICS, Inheritance(), None),
+    ],
+)
+def test_a_run_of_an_earlier_release_goes_on_without_a_contract_unless_it_might_forget_a_class(
+    tmp_path, monkeypatch, text, inherited, kind
+):
+    (path := tmp_path / "task.py").write_text(HEAD)
     bundle = LoneSite(tmp_path, monkeypatch, path, steps=1).bundle
-    old = replace(bundle.plan, layout=replace(bundle.plan.layout, form=Form()))
+    layout = replace(bundle.plan.layout, form=Form(), inherited=inherited or UNSET)
+    object.__setattr__(bundle, "plan", replace(bundle.plan, layout=layout, parent=inherited and "may"))
     monkeypatch.setattr("skerry.trainer.initial.load_task", lambda *_, **__: task_with(tmp_path, text))
-    object.__setattr__(bundle, "plan", old)
-    assert trained(task := site_task(bundle))[0] and task.kind == kind
+    with nullcontext() if kind else pytest.raises(BadInput, match=r"skerry.Classes\(\)"):
+        assert trained(task := site_task(bundle), steps=1)[0] and task.kind == kind
 
 
 def test_a_margin_that_a_loss_subtracts_from_the_logits_is_no_target_to_scale_them_by(tmp_path):

@@ -55,7 +55,7 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
 
     sums = recalls([500, 500, 0, 0], 0.9, 0.93)
 
-    gradients = SimpleNamespace(judging=[(scale * features, labels)])
+    gradients = SimpleNamespace(judging=[(scale * features, labels)], objective=site_task(bundle).meaning)
     states = {"parent": state_of(parent), "average": state_of(parent), "final": state_of(trained(parent, classes))}
     found = add_made_rows(sums, maker_of(bundle, parent), parent, gradients, states)
     _, made, tried, *_ = found.made.sums
@@ -121,7 +121,9 @@ def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
 
     sums = recalls([500, 500, 0], 0.8, 0.86, 4)
 
-    gradients = SimpleNamespace(judging=[(features, torch.zeros(64, dtype=codes), labels)])
+    gradients = SimpleNamespace(
+        judging=[(features, torch.zeros(64, dtype=codes), labels)], objective=site_task(bundle).meaning
+    )
     states = {"parent": state_of(parent), "average": state_of(parent)}
     if trouble:
         parent.weight.data[2] = 0

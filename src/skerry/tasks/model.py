@@ -27,6 +27,7 @@ from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.lineage import Form, Names
 from skerry.tasks.checks.losses import unstated_refusal
+from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
 from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.defaults import UnclearKind
@@ -145,11 +146,13 @@ def _settle_kind(task: Task, model: nn.Module, sources: Iterable[Callable[[], Da
 
 
 def _check_contract_goes_on(task: Task, parent: Parent) -> None:
-    if parent.has_classes and task.kind == "other" and not task.contract.predicts:
+    may_have_classes = not parent.has_quantities and parent.form.predicts not in ("quantities", "other")
+    if may_have_classes and task.kind == "other" and not task.contract.predicts:
         raise BadInput(
-            f"init_from: {parent.name} predicts classes or flags, but {task.name} does not say where its labels are, "
-            "so it could forget some. Add CONTRACT = skerry.Contract(predicts=skerry.Classes()), with a split and "
-            "outputs if its rows need them. To go on without that protection, write Other() in place of Classes()."
+            f"init_from: {task.name} does not say where its labels are, so it could forget a class of {parent.name}. "
+            "To keep those, write Classes() or Flags() in place of Other() below, with a split and outputs if the rows "
+            "need them: see docs/contract.md. If it has none to keep, "
+            + line_to_add(task.contract, "predicts=skerry.Other()")
         )
     ours, theirs = task.contract.names, parent.form.outputs
     if len(ours) >= len(theirs) and (

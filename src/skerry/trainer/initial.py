@@ -39,7 +39,7 @@ def site_task(bundle: Bundle) -> Task:
     bundle.check_task()
     task = load_task(bundle.task, check_names=False)
     task.state_kind(bundle.plan.training.loss)
-    if task.kind is None:
+    if task.kind is None or task.kind_source == "its loss and metrics":
         _take_planned_kind(bundle, task)
     task.targets.real, task.fleet_mix = bundle.settings.target_range, partial(_fleet_mix, bundle)
     task.aim_at(bundle.plan.training.metric)
@@ -50,14 +50,21 @@ def _take_planned_kind(bundle: Bundle, task: Task) -> None:
     layout = bundle.plan.layout
     planned = layout.form.predicts if layout.form else None
     task.own_rows, task.decides_for_all = partial(task.site_data, site_info(bundle)), planned is None
-    if planned is not None:
+    if planned is None:
+        _go_on_from_an_earlier_release(bundle, task)
+    elif task.kind is None:
         task.kind, task.kind_source = bundle.plan.kind, "the plan"
-    elif task.has_opaque_loss and not layout.inheritance.has_classes:  # a run that 0.12.0 or an earlier release began
-        task.kind = "other"
-    else:  # whose sites voted
+
+
+def _go_on_from_an_earlier_release(bundle: Bundle, task: Task) -> None:
+    """Up to 0.12.0 the sites voted on the kind. A task is refused if it might stop keeping its parent's classes."""
+    inherited = bundle.plan.layout.inheritance
+    if task.has_opaque_loss and not inherited.has_classes:
+        task.kind = "other" if bundle.plan.parent is None or inherited.has_quantities else None
+    else:
         folder = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
         task.kind = (Record(folder.targets, bundle.trained_stamp).read() or {}).get("kind")
-        task.has_opaque_loss = False
+        task.has_opaque_loss, task.kind_source = False, "the sites' vote"
 
 
 def _fleet_mix(bundle: Bundle) -> FleetMix:

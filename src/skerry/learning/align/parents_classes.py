@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -21,7 +21,6 @@ from skerry.learning.align.made_judging import made_tally
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.retention.twin import Inputs
-from skerry.tasks.objective import Objective
 from skerry.tasks.scaling.units import are_stale
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest
@@ -36,7 +35,6 @@ class Maker(NamedTuple):
     layout: Layout
     spare_model: Callable[[], nn.Module | None]
     parents_file: Callable[[], Path | None]
-    meaning: Callable[[Any], Objective]  # for a batch
 
 
 def add_made_rows(
@@ -62,11 +60,9 @@ def add_made_rows(
             return sums
         if (copy := maker.spare_model()) is not None:
             copy.to(next(model.parameters()).device)
-            objective = maker.meaning(batch := next(iter(gradients.judging)))
-            args, kwargs, labels = objective.parts(for_model(batch, copy))
-            if made := made_tally(
-                copy, states, objective, real := Inputs((args, kwargs), len(labels)), lacking, maker.site
-            ):
+            args, kwargs, labels = gradients.objective.parts(for_model(next(iter(gradients.judging)), copy))
+            real = Inputs((args, kwargs), len(labels))
+            if made := made_tally(copy, states, gradients.objective, real, lacking, maker.site):
                 taught = _may_be_taught(maker.parents_file(), real, {n % len(rows) for n in lacking}, sums.column_names)
                 *lines, last = (made if are_flags else folded(made)).sums
                 return replace(

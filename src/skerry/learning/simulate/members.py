@@ -178,13 +178,7 @@ class Members:
         gradients, layout, parent = self._gradients(judging.site), layout_of(self._model), self._setup.initial
         if not self._trial.init_from or layout.inheritance.unlike:
             return judging.by_task(gradients)
-        maker = Maker(
-            judging.site.index,
-            layout,
-            lambda: copy.deepcopy(parent),
-            lambda: Path(self._trial.init_from),
-            gradients.task.objective_for,
-        )
+        maker = Maker(judging.site.index, layout, lambda: copy.deepcopy(parent), lambda: Path(self._trial.init_from))
         states = {"final": self._average, **judging.states, "parent": state_of(parent)}
         sums = judging.by_task(gradients)
         return add_made_rows(sums, maker, self._model, gradients, states)

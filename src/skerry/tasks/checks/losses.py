@@ -26,6 +26,7 @@ from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 STEP = 0.05  # of the targets' spread, by which made-up quantities miss them
 EVEN = 1.5  # times the slope on one side of a target, that the other's may be
 ROUNDING = 1e-8  # of a change in a loss, in float64
+LEAST_TRIED, MOST_WRONG = 16, 0.9  # targets, and the share of them that a loss may go against
 MOST_PARTS = 6  # of a batch, that are tried as its inputs and its targets
 
 _TAKES_A_MODEL = re.compile(r"model|net|module|batch")
@@ -38,6 +39,7 @@ class _Fit(NamedTuple):
     is_like: bool = False  # the loss moves each output towards its target
     missing: float | None = None  # the code that it masks
     outputs: str = ""  # the argument that the contract needs
+    is_contrary: bool = False  # it moves nearly all outputs, or those of one flag, away from their targets
 
 
 def arguments_refusal(given: Callable[..., Any], task_name: str, *, gets_outputs: bool) -> BadInput | None:
@@ -77,12 +79,21 @@ def split_refusal(objective: Objective, model: nn.Module, batch: Any, place: str
     return BadInput(f"{place} has rows that are not (features, label). To say where those are, {line}")
 
 
-def missing_refusal(objective: Objective, model: nn.Module, batch: Any, place: str) -> BadInput | None:
-    """The scores would count the targets that the loss masks."""
-    if not objective.kind or (code := _fit(objective, model, batch).missing) is None:
-        return None
-    line = line_to_add(objective.contract, _predicts(objective.kind, code))
-    return BadInput(f"{place}: the loss leaves out the labels that are {code:g}. So that the scores do too, {line}")
+def labels_refusal(objective: Objective, model: nn.Module, batch: Any, place: str) -> BadInput | None:
+    """The scores would count targets that the loss masks, or that it has plainly renumbered."""
+    contract = objective.contract
+    found = _fit(objective, model, batch) if objective.kind and objective.own_loss else _Fit()
+    if objective.kind and found.missing is not None:
+        line = line_to_add(contract, _predicts(objective.kind, found.missing))
+        masked = f"the loss leaves out the labels that are {found.missing:g}"
+        return BadInput(f"{place}: {masked}. So that the scores do too, {line}")
+    if objective.own_loss and found.is_contrary and not contract.outputs:
+        line = line_to_add(contract, *(_suited(objective.own_loss, contract, model, batch)[1:] or [_OTHER]))
+        return BadInput(
+            f"{place}: the loss trains the outputs towards other labels than the contract gives, so the scores would "
+            f"be wrong. Have the contract's split change the labels as the loss does, or {line}"
+        )
+    return None
 
 
 def broadcast_refusal(objective: Objective, model: nn.Module, batch: Any, task_name: str) -> BadInput | None:
@@ -128,8 +139,8 @@ def loss_warning(objective: Objective, model: nn.Module, batch: Any) -> str | No
 def _suited(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> list[str]:
     """The kind, and then the contract's arguments. Empty if none is found."""
     for split, given in _splits(contract, batch):
-        for kind in _KINDS:
-            is_like, code, outputs = _fit(Objective(kind, loss, given), model, batch)
+        for kind in _KINDS[:1] if "- 1" in split else _KINDS:
+            is_like, code, outputs, _ = _fit(Objective(kind, loss, given), model, batch)
             if is_like and not (outputs and contract.outputs):
                 return [kind, _predicts(kind, code), *filter(None, [split, outputs])]
     return []
@@ -143,6 +154,9 @@ def _splits(contract: Contract, batch: Any) -> Iterator[tuple[str, Contract]]:
     """Each with its text. Those that take a third tensor for a mask come first."""
     if contract.parts(batch) is not None:
         yield "", contract
+        if not contract.has_split:
+            from_1 = Contract(split=lambda batch: (batch[0], batch[1] - 1))
+            yield "split=lambda batch: (batch[0], batch[1] - 1)", from_1
     elif isinstance(batch, Mapping | tuple | list):
         keys = [*(batch if isinstance(batch, Mapping) else range(len(batch)))][:MOST_PARTS]
         for (x, y, mask), test in product(permutations(keys, 3), (eq, ne)):
@@ -197,24 +211,28 @@ def _tried(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
             argument = ".movedim(1, -1)" * (axis == 1) + ".log()" * bool(are_chances(result))
             found = slopes(torch.full_like(result, 1 / result.shape[axis]))
             is_used, is_right = found.ne(0).any(axis), found.argmin(axis) == targets
+            is_wrong = is_used & known & ~is_right
         elif not line_up(result, targets):
             return _Fit()
         elif kind == "flags":
             argument, known = ".logit(1e-7)" * bool(are_chances(result)), targets.isfinite()
-            ends = (0.01, 0.99) if argument else (-3.0, 3.0)  # where a squared error would pull them back
+            ends = (0.05, 0.95) if argument else (-3.0, 3.0)
             low, high = (slopes(torch.full_like(result, each)).view(targets.shape) for each in ends)
-            is_used, is_right = (low != 0) | (high != 0), torch.where(targets > 0.5, high <= 0, low >= 0)
-            is_right &= (targets <= 1) & ((low + high > 0) == (targets <= 0.5))
+            is_used, pull = (low != 0) | (high != 0), (low + high) * (1 - 2 * targets)
+            is_right, is_wrong = (targets <= 1) & (pull > 0), pull < 0
         else:
             values, known = targets.nan_to_num(), targets.isfinite()
             step = STEP * (values - values.median()).abs().median().clamp(min=1e-3 * float(values.abs().median()) or 1)
             low, high = (slopes(values + each).view(targets.shape) for each in (-step, step))
             is_used, is_right = (low != 0) | (high != 0), (-low < EVEN * high) & (high < EVEN * -low)
+            is_wrong = torch.zeros_like(is_used)
         codes = torch.unique(targets[known & ~is_used]).tolist()
         is_masked = len(codes) < 2 and not any(x in targets[is_used] for x in codes)
         if is_used.any() and is_right[is_used].all() and is_masked:
             return _Fit(True, next(iter(codes), None), argument and f"outputs=lambda result: result{argument}")
-    return _Fit()
+        columns = targets.shape[-1] if kind == "flags" and targets.ndim > 1 else 1
+        wrong, tried = (each.reshape(-1, columns).sum(0) for each in (is_wrong, is_used & known))
+        return _Fit(is_contrary=bool(((tried >= LEAST_TRIED) & (wrong > MOST_WRONG * tried)).any()))
 
 
 def _slopes(loss: Loss, model: nn.Module, batch: Any, parts: Parts, outputs: Tensor) -> Tensor:

@@ -12,7 +12,7 @@ from skerry.data.batches import Data, for_model, shuffled, some_rows
 from skerry.data.devices import ranges_checked
 from skerry.data.nested import leaves
 from skerry.errors import BadInput
-from skerry.tasks.checks.losses import missing_refusal, split_refusal
+from skerry.tasks.checks.losses import labels_refusal, split_refusal
 from skerry.tasks.checks.shapes import axis_refusal, shape_refusal
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import Parts
@@ -49,7 +49,7 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
                 + line_to_add(contract, f"outputs=lambda result: result.{to_logits}")
             )
     batch = some_rows(data, model) if objective.kind == "flags" or objective.own_loss else batch
-    refusal = missing_refusal(objective, model, batch, place)
+    refusal = labels_refusal(objective, model, batch, place)
     if not refusal and objective.kind == "flags" and (objective.targets(batch) > 1).any():
         line = line_to_add(contract, "predicts=skerry.Quantities()")
         return BadInput(f"{place} has labels above 1, but the run takes them for flags. If they are quantities, {line}")

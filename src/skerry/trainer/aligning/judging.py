@@ -2,7 +2,6 @@
 
 import sys
 from contextlib import suppress
-from typing import Any
 
 from torch import nn
 
@@ -11,7 +10,6 @@ from skerry.formats.withheld import LACKS, Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.parents_classes import Maker, add_made_rows
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.tasks.objective import Objective
 from skerry.tensors.state import State
 from skerry.trainer.evidence import keep_evidence
 from skerry.trainer.initial import site_task
@@ -50,7 +48,4 @@ def maker_of(bundle: Bundle, model: nn.Module) -> Maker:
     def spare_model() -> nn.Module | None:
         return private_model(bundle, site_task(bundle), model)
 
-    def meaning(batch: Any) -> Objective:
-        return site_task(bundle).objective_for(batch)
-
-    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent(), meaning)
+    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent())
