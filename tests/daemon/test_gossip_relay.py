@@ -113,6 +113,12 @@ def test_a_site_without_budget_neither_leads_nor_follows():
     assert all(sorted(site.done) == rounds_without_site_0(site) for site in others)
 
 
+def test_trainers_with_different_tasks_exchange_nothing():
+    mended, *others = run(task="mended")
+    assert mended.asked and not mended.done
+    assert all(sorted(site.done) == rounds_without_site_0(site) for site in others)
+
+
 def test_a_restarted_site_does_not_lead_the_rounds_that_are_past():
     assert run(now_s=PLAN.cutoff_s - 1)[0].asked == []
 
