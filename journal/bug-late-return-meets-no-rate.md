@@ -28,3 +28,16 @@ So a fleet that must end without dead sites has a last moment for a return, what
 **Tests.** `test_sites_that_return_after_the_wait_with_a_quarter_of_the_passes_left_cost_under_two_points` and `test_most_of_the_weight_is_awaited_until_the_deadline`.
 
 **Cost.** The progress in `status` can go back. A run in which most of the weight dies ends late by its remaining passes.
+
+## Twelve times as fast, for six
+
+The test of sites that return for the last 5% of the passes had a margin of 0.2 points, and failed on another processor. With so few passes left, the schedule went back only to 70%, where the rate is a third.
+
+| The sites are away | Seed | 6 | **12** |
+| --- | --- | --- | --- |
+| From 50% to 95% | 1, the test's | 95.8 | 96.8 |
+| | 2, 3 and 4 | 97.0, 96.2, 97.3 | 97.6, 97.2, 97.9 |
+| From 10% to 90% | 4 | 93.7 | 96.2 |
+| From 70% to 98% | 4 | 97.8 | 97.8 |
+
+Less momentum after the return gained 0.1 on seeds 1 to 3. A lower floor for the absent classes' share gained nothing.

@@ -26,7 +26,7 @@ RICHEST = 1.5  # a member's bytes count up to this many times the median's, sinc
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
 MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
 ENDING_SLACK = 1.25
-STEEPEST = 6.0  # after a setback, the schedule runs at most this many times as fast
+STEEPEST = 12.0  # after a setback, the schedule runs at most this many times as fast
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
 
