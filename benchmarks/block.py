@@ -47,6 +47,10 @@ def main():
         constriction.stream.stack.AnsCoder(),
         constriction.stream.model.Categorical(np.ones(256), perfect=False),
     )
+
+    def step(state, gradients):
+        return part.step(state, part.total(gradients, steering))
+
     for _ in range(PASSES):
         gradient = timed("product", np.matmul, noise() / np.arange(1, SIDE + 1, dtype=np.float32) ** 0.7, noise())
         timed("copy", np.copyto, noise(), gradient)
@@ -55,7 +59,7 @@ def main():
         timed("decode", coder.decode, even, 10**6)
 
         sent = joined([timed("send", sender.send, gradient)])
-        state = timed("step", part.step, state, dict.fromkeys(range(MEMBERS), sent), steering)
+        state = timed("step", step, state, dict.fromkeys(range(MEMBERS), sent))
         change = timed("follow", view.following, part, state).update_since(part, view.lineage)
         view = timed("apply", view.updated, part, change)
 

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from skerry.formats.whole import WholeSettings
 from skerry.linux import processor_s
+from skerry.merge.desk import ViewName
 from tests.trainer.desks import Office, by_task, write_sites
 
 ROWS, VISITS = 256, 3
@@ -59,14 +60,15 @@ async def main(folder, millions):
             steering = await desk.steer(steering, {0: desk.reading()}, 0.2, 0.001)
             for part, saved in enumerate(desk._saved):
                 before = saved.view
-                await timed("follow", desk.follow(part, states[part]))
-                update, saved.view = await desk.update_since(part, before.lineage), before
-                await timed("apply", desk.apply(part, update))
+                await timed("follow", desk.follow(ViewName(part), states[part]))
+                update, saved.view = await desk.update_since(ViewName(part), before.lineage), before
+                await timed("apply", desk.apply(ViewName(part), update))
             gradients = await timed("gradients", desk.gradients(steering, 1000, 1.0))
             await asyncio.sleep(0.1)
             async with desk._dialogue:  # so that the trainer has scored its withheld rows
                 for part, gradient in enumerate(gradients):
-                    states[part] = await timed("step", desk.step(part, states[part], {0: gradient}, steering))
+                    total = await timed("step", desk.total(part, {0: gradient}, steering))
+                    states[part] = await timed("step", desk.step(part, states[part], total))
         await timed("correction", desk.correction(states))
         print(f"{sum(office.sizes):,} weights:", ", ".join(f"{what} {each:.3f} s" for what, each in spent_s.items()))
         print(f"The desk took {peak_mb('self') - before_mb} MB at most, and the trainer {peak_mb(trainer.pid)} MB.")

@@ -126,6 +126,9 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--lead", type=parse_duration, default="1h", help="How long before the cutoff the churn begins.")
 @click.option("--kind", type=click.Choice(["link", "pause", "power"]), default="link")
 @click.option("--away", type=parse_duration, nargs=2, help="When after the cutoff a third leaves, and for how long.")
+@click.option("--region", type=parse_duration, nargs=2, help="The same, for one region of four.")
+@click.option("--dead", type=parse_share, default="0%", help="For good, at some time in the merge.")
+@click.option("--told", is_flag=True, help="Tell the planner the share and the spells.")
 @click.option("--slow", type=parse_share, default="0%", help="Their arithmetic takes ten times as long.")
 @click.option("--whole", is_flag=True, help="Align with whole passes.")
 @click.option("--passes", type=int, help="The most that a site takes part in.")
@@ -138,9 +141,12 @@ def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed:
     """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
     setting = Setting(sites, given["cell_size"], parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
     setting = replace(setting, passes=given["passes"], turns="whole" if given["whole"] else "sketch")
+    if given["told"]:
+        setting = replace(setting, offline=given["offline"], outage_s=given["spell"])
     plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()
     from_s = plan.cutoff_s - given["lead"]
     sky = weather.Weather(given["spell"], given["offline"], given["kind"], from_s, given["away"], given["slow"])
+    sky = replace(sky, region_s=given["region"], dead_share=given["dead"])
     broken = weather.measure(plan, sky, seed, click.echo, given["parts"], given["trace"])
     click.echo(broken or "in time")
     context.exit(bool(broken))

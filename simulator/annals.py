@@ -23,8 +23,10 @@ class PartState(NamedTuple):
     members: int = 0  # a bit for each
     gradients: int = 0
     stale: int = 0  # of those, taken at the view of another state than they stepped
-    most_behind: int = 0  # in steps, of such a view
+    behind: int = 0  # the steps by which those views were behind, in all
+    most_behind: int = 0
     restarts: int = 0  # of its optimizer
+    serials: int = 0  # a bit for the steering of each
     steering: Steering = Steering()  # of its last step
 
 
@@ -43,6 +45,8 @@ class Annals:
         self.turnout: dict[int, int] = {}  # a bit for each site that was in the sketched pass of that number
         self._step_turnout: dict[tuple[int, int], int] = {}  # likewise, by visit and part
         self.was_judged = False  # the seal has asked some site to score a correction
+        self._totals: list[tuple[Mapping[int, int], Steering]] = []
+        self._steps: dict[tuple[int, int], int] = {}
         self._views = {(part, Lineage()): View(Lineage(), part) for part in range(len(sizes))}
 
     def passes_of(self, site: int) -> float:
@@ -58,10 +62,20 @@ class Annals:
         self._views[part, after] = View(lineage, state)
         return after
 
-    def stepped(self, state: int, taken_at: Mapping[int, int], steering: Steering) -> int:
-        """`taken_at` has the state that each member's view had followed."""
+    def summed(self, taken_at: Mapping[int, int], steering: Steering) -> int:
+        """Names a total. `taken_at` has the state that each member's view had followed."""
+        self._totals.append((taken_at, steering))
+        return len(self._totals) - 1
+
+    def stepped(self, state: int, total: int) -> int:
+        """A standby that repeats a step gets the same state."""
+        if (state, total) not in self._steps:
+            self._steps[state, total] = self._stepped(state, *self._totals[total])
+        return self._steps[state, total]
+
+    def _stepped(self, state: int, taken_at: Mapping[int, int], steering: Steering) -> int:
         old = self.states[state]
-        assert steering.serial != old.steering.serial, "a part took two steps in one visit"
+        assert not old.serials >> steering.serial & 1, "a part took two steps in one visit"
         self._step_turnout[steering.visits, old.part] = sum(1 << site for site in taken_at)
         behind = [abs(old.steps - self.states[each].steps) for each in taken_at.values() if each != state]
         return self._add(
@@ -70,7 +84,9 @@ class Annals:
                 members=old.members | sum(1 << site for site in taken_at),
                 gradients=old.gradients + len(taken_at),
                 stale=old.stale + len(behind),
+                behind=old.behind + sum(behind),
                 most_behind=max([old.most_behind, *behind]),
+                serials=old.serials | 1 << steering.serial,
                 steering=steering,
             )
         )

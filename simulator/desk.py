@@ -1,7 +1,7 @@
 """A stand-in for a site's `Desk`. Its messages weigh what the plan says, and its work takes time."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ from skerry.formats.chunks import index_of, name_of
 from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
-from skerry.merge.desk import Told
+from skerry.merge.desk import Told, ViewName
 from skerry.storage.disk import Disk
 
 VIEWS = "views"
@@ -22,12 +22,15 @@ SAVING_S = 2.0  # from a change until it is written
 LEAST_SLEEP_S = 0.02
 # Seconds of one core for each weight
 FOLLOW_S, APPLY_S, STEP_S, READ_GRADIENT_S, CORRECTION_S = 60e-9, 15e-9, 300e-9, 5e-9, 200e-9
-ROW_S, CODE_GRADIENT_S = 0.3e-9, 40e-9
+ROW_S, CODE_GRADIENT_S, TOTAL_S = 0.3e-9, 40e-9, 100e-9
 
 
 class Held(NamedTuple):
     lineage: Lineage = Lineage()
     kept: int = 0  # its last changes, which the site can pass on
+
+
+_VIEWS = msgspec.msgpack.Decoder(list[tuple[ViewName, Held]])
 
 
 class StandInDesk:
@@ -40,7 +43,7 @@ class StandInDesk:
         self._disk, self._learner, self._slowness = disk, learner, slowness
         self._is_last = not plan.align.sums.closing_passes
         self._shares = [size / plan.layout.size for size in annals.sizes]
-        self._views: list[Held] = []  # while it is open
+        self._views: dict[ViewName, Held] = {}  # while it is open
         self._lineages: list[Lineage] | None = None
         self._saving: asyncio.Task[None] | None = None
         self._core, self._owed_s = asyncio.Lock(), 0.0
@@ -48,12 +51,13 @@ class StandInDesk:
     async def open(self) -> Sequence[int]:
         assert self._learner.has_average.is_set() and not self._views
         (saved,) = await self._disk.get([VIEWS])
-        self._views = msgspec.msgpack.decode(saved, type=list[Held]) if saved else [Held()] * len(self._shares)
-        self._lineages = [each.lineage for each in self._views]
+        own = [ViewName(part) for part in range(len(self._shares))]
+        self._views = dict.fromkeys(own, Held()) | dict(_VIEWS.decode(saved) if saved else ())
+        self._lineages = [self._views[name].lineage for name in own]
         return self._annals.sizes
 
     def close(self) -> None:
-        self._views, self._lineages = [], None
+        self._views, self._lineages = {}, None
         self._saving = asyncio.create_task(self._save())
 
     def lineages(self) -> Sequence[Lineage] | None:
@@ -81,14 +85,20 @@ class StandInDesk:
         visits = _steering(steering).visits
         return Told(average_loss=1.0, loss=self._learner.loss(visits - 1)) if visits > 1 else Told()
 
-    async def follow(self, part: int, state: bytes) -> None:
-        name = _state(part, state)
-        await self._work(part, FOLLOW_S)
-        lineage, kept = self._views[part]
-        self._hold(part, self._annals.followed(part, lineage, name), kept + 1)
+    async def lineage(self, view: ViewName) -> Lineage:
+        return self._views.get(view, Held()).lineage
 
-    async def update_since(self, part: int, lineage: Lineage) -> bytes:
-        own, kept = self._views[part]
+    def keep_only(self, parts: Collection[int]) -> None:
+        self._views = {view: each for view, each in self._views.items() if view.cell is None or view.part in parts}
+
+    async def follow(self, view: ViewName, state: bytes) -> None:
+        name = _state(view.part, state)
+        await self._work(view.part, FOLLOW_S)
+        lineage, kept = self._views.get(view, Held())
+        self._hold(view, self._annals.followed(view.part, lineage, name), kept + 1)
+
+    async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:
+        part, (own, kept) = view.part, self._views.get(view, Held())
         earlier, change_bytes = own, self._visits.change_bytes * self._shares[part]
         for changes in range(kept + 1):
             if earlier == lineage:
@@ -97,13 +107,13 @@ class StandInDesk:
         await self._work(part, FOLLOW_S)
         return _message(min(own.changes, CHANGES_KEPT + 1) * change_bytes, "update", part, None, own)
 
-    async def apply(self, part: int, update: bytes) -> None:
-        since, after = _read(update, "update", part)
-        await self._work(part, APPLY_S * (after[0] - since[0] if since else CHANGES_KEPT))
-        own, kept = self._views[part]
+    async def apply(self, view: ViewName, update: bytes) -> None:
+        since, after = _read(update, "update", view.part)
+        await self._work(view.part, APPLY_S * (after[0] - since[0] if since else CHANGES_KEPT))
+        own, kept = self._views.get(view, Held())
         if since and Lineage(*since) != own:
             raise ValueError(f"an update for {since}, and not for {own}")
-        self._hold(part, Lineage(*after), kept + after[0] - since[0] if since else 0)
+        self._hold(view, Lineage(*after), kept + after[0] - since[0] if since else 1)
 
     async def gradients(
         self, steering: bytes, within_s: float, size: float, present: Present = ()
@@ -112,7 +122,7 @@ class StandInDesk:
         serial, weights = _steering(steering).serial, self._plan.layout.size * self._slowness()
         if self.reading() is None or self._learner.are_batches_bad():
             return None
-        taken_at = [self._annals.view(part, held.lineage).state for part, held in enumerate(self._views)]
+        taken_at = [self._annals.view(part, lineage).state for part, lineage in enumerate(self._lineages or ())]
         rows_s = self._learner.gradient_s + ROW_S * self._visits.rows * weights
         await asyncio.sleep(min(within_s, rows_s) + CODE_GRADIENT_S * weights)
         size_bytes = size * self._visits.gradient_bytes
@@ -121,17 +131,25 @@ class StandInDesk:
             for part, state in enumerate(taken_at)
         ]
 
-    async def step(self, part: int, state: bytes, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
-        name, steered, taken_at = _state(part, state), _steering(steering), {}
+    async def total(self, part: int, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
+        steered, taken_at = _steering(steering), {}
         for site, gradient in gradients.items():
             sender, serial, taken_at[site] = _read(gradient, "gradient", part)
             assert (sender, serial) == (site, steered.serial), "a gradient of another site, or of another visit"
-        await self._work(part, STEP_S + READ_GRADIENT_S * len(gradients))
-        return self._sent(part, self._annals.stepped(name, taken_at, steered)) if taken_at else state
+        await self._work(part, TOTAL_S + READ_GRADIENT_S * len(gradients))
+        size_bytes = self._visits.total_bytes * self._shares[part]
+        return _message(size_bytes, "total", part, self._annals.summed(taken_at, steered))
+
+    async def step(self, part: int, state: bytes, total: bytes) -> bytes:
+        name, (summed,) = _state(part, state), _read(total, "total", part)
+        await self._work(part, STEP_S)
+        return self._sent(part, self._annals.stepped(name, summed))
 
     async def state_of_view(self, part: int) -> bytes:
         await self._work(part, FOLLOW_S)
-        return self._sent(part, self._annals.restarted(self._annals.view(part, self._views[part].lineage).state))
+        return self._sent(
+            part, self._annals.restarted(self._annals.view(part, self._views[ViewName(part)].lineage).state)
+        )
 
     async def correction(self, states: Sequence[bytes]) -> list[bytes] | None:
         assert len(states) == len(self._shares)
@@ -153,16 +171,18 @@ class StandInDesk:
     def _sent(self, part: int, state: int) -> bytes:
         return _message(self._visits.state_bytes * self._shares[part], "state", part, state)
 
-    def _hold(self, part: int, lineage: Lineage, kept: int) -> None:
+    def _hold(self, view: ViewName, lineage: Lineage, kept: int) -> None:
         assert self._lineages
-        self._views[part], self._lineages[part] = Held(lineage, min(CHANGES_KEPT, kept)), lineage
+        self._views[view] = Held(lineage, min(CHANGES_KEPT, kept))
+        if view.cell is None:
+            self._lineages[view.part] = lineage
         self._saving = self._saving or asyncio.create_task(self._save())
 
     async def _save(self) -> None:
         await asyncio.sleep(SAVING_S if self._views else 0)
         self._saving = None
         with suppress(OSError):
-            await self._disk.put({VIEWS: msgspec.msgpack.encode(self._views) if self._views else b""})
+            await self._disk.put({VIEWS: msgspec.msgpack.encode([*self._views.items()]) if self._views else b""})
 
     async def _work(self, part: int, each_s: float) -> None:
         """One job at a time. Short ones are paid for together, which is faster to simulate."""

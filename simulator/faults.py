@@ -5,6 +5,7 @@ memory and not caught up yet. A fault that would lose more memory than a cell su
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Iterable
 from random import Random
 from typing import Literal
@@ -19,12 +20,23 @@ Heal = Callable[[], None]
 DiskFate = Literal["intact", "empty", "old", "corrupt", "torn"]
 
 
+def each(fault: Callable[[int], Heal], sites: Iterable[int]) -> Heal:
+    heals = list(map(fault, sites))
+
+    def heal() -> None:
+        for one in heals:
+            one()
+
+    return heal
+
+
 class Trouble:
     def __init__(self, fleet: Fleet) -> None:
         self.fleet = fleet
         self.harmed: set[int] = set()
         self._forgetful: set[int] = set()
         self._doubled: set[int] = set()
+        self._outages = Counter[int]()  # of each site, since they may overlap
         fleet.watchers.append(self._watch)
 
     def crash(self, site: int, *, power_loss: bool = False, disk: DiskFate = "intact") -> Heal:
@@ -40,6 +52,10 @@ class Trouble:
             machine.control_db, machine.piece_db = self._damaged(machine, disk)
             machine.final = None
         return lambda: fleet.start(machine)
+
+    def die(self, site: int) -> None:
+        self.crash(site, power_loss=True)
+        self.fleet.machines[site].is_dead = True
 
     def at_operation(self, site: int, count: int, strike: Callable[[], object]) -> Heal:
         """Strike when the site has made this many more writes, syncs and sends."""
@@ -113,8 +129,16 @@ class Trouble:
 
     def go_offline(self, site: int) -> Heal:
         self._note("offline", [site])
-        self.fleet.network.offline.add(site)
-        return lambda: self.fleet.network.offline.discard(site)
+        offline, outages = self.fleet.network.offline, self._outages
+        outages[site] += 1
+        offline.add(site)
+
+        def heal() -> None:
+            outages[site] -= 1
+            if outages[site] <= 0:
+                offline.discard(site)
+
+        return heal
 
     def churn(self, fault: Callable[[int], Heal], share: float, spell_s: float, random: Random) -> None:
         """From now on and for ever, each site suffers the fault for this share of the time, in spells of that mean."""

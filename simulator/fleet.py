@@ -75,6 +75,7 @@ class Machine:
     control_db: Platter = field(default_factory=Platter)
     piece_db: Platter = field(default_factory=Platter)
     clock_error_s: float = 0.0
+    is_dead: bool = False  # so it never starts again
     trainer_broken: bool = False
     trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
     trainer_fault: TrainerFault | None = None
@@ -240,7 +241,7 @@ class Fleet:
         return [event for event in self.history if event.name == name and site in (None, event.site)]
 
     def start(self, machine: Machine) -> None:
-        if not machine.incarnation:
+        if not (machine.incarnation or machine.is_dead):
             self.network.dark.discard(machine.site)
             self.platters += [(machine.site, machine.control_db), (machine.site, machine.piece_db)]
             machine.failure = None

@@ -7,10 +7,10 @@ from random import Random
 
 from simulator.broken import require
 from simulator.checks import Checks
-from simulator.faults import Heal, Trouble
+from simulator.faults import Heal, Trouble, each
 from simulator.fleet import Event, Fleet, simulate
 from simulator.orders import give_order
-from simulator.plans import HOUR_S, Setting
+from simulator.plans import HOUR_S, Setting, with_seating
 from simulator.scenario import SETTLING_S, Outcome, Storm, judge, unexcused
 from simulator.stand_ins import weight_of
 from skerry.merge.holding import MUCH_WEIGHT
@@ -22,22 +22,12 @@ PARTS = 3
 HELD_S, MISSED_PASSES = 400, 3  # every plan here can wait that long for a heavy site, once it has missed so many
 
 
-def _each(fault: Callable[[int], Heal], sites: Sequence[int]) -> Heal:
-    heals = list(map(fault, sites))
-
-    def heal() -> None:
-        for each in heals:
-            each()
-
-    return heal
-
-
 FAULTS: dict[str, Callable[[Trouble, Sequence[int]], Heal]] = {
     "split": Trouble.isolate,
-    "offline": lambda trouble, sites: _each(trouble.go_offline, sites),
-    "pause": lambda trouble, sites: _each(trouble.pause, sites),
-    "power": lambda trouble, sites: _each(lambda site: trouble.crash(site, power_loss=True), sites),
-    "full disks": lambda trouble, sites: _each(trouble.fill_disk, sites),
+    "offline": lambda trouble, sites: each(trouble.go_offline, sites),
+    "pause": lambda trouble, sites: each(trouble.pause, sites),
+    "power": lambda trouble, sites: each(lambda site: trouble.crash(site, power_loss=True), sites),
+    "full disks": lambda trouble, sites: each(trouble.fill_disk, sites),
     "trainers fail": lambda trouble, sites: trouble.upset_trainers(sites, "fails"),
     "trainers hang": lambda trouble, sites: trouble.upset_trainers(sites, "hangs"),
     "bad batches": lambda trouble, sites: trouble.upset_trainers(sites, "bad batches"),
@@ -57,7 +47,7 @@ class HealingFault(Storm):
         super().__init__(fleet, random)
         self._passes, everyone = twin_passes, range(len(fleet.machines))
         cell, name, lasts_s = random.choice(fleet.plan.cells), random.choice(list(FAULTS)), random.choice(LASTS_S)
-        across = [random.choice(each) for each in fleet.plan.cells]
+        across = list(map(random.choice, fleet.plan.cells))
         halves = everyone[: len(everyone) // 2], random.sample(everyone, len(everyone) // 2)
         sites = random.choice([cell[:1], cell[: len(cell) // 2], cell, across, *halves, everyone, everyone])
         fleet.timeline.at(at_s, self._strike, lambda: FAULTS[name](self.trouble, sites), lasts_s)
@@ -102,6 +92,7 @@ def _twin(setting: Setting) -> tuple[float, float, int, list[float]]:
 def run_seed(seed: int, *, whole: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"healing {seed}")
     setting = draw_setting(random, whole=whole)
+    setting = with_seating(setting, seed)
     began_s, sealed_s, passes, turnout = _twin(setting)
     with simulate(setting.plan(), seed, parts=PARTS) as fleet:
         fleet.network.whole_gossip = True

@@ -1,7 +1,11 @@
 """Plans for simulated fleets, from the shipped planner, so that its budgets and deadlines are on trial too."""
 
+from contextlib import nullcontext
 from dataclasses import dataclass
+from dataclasses import replace as replaced
+from random import Random
 from typing import Literal
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -11,6 +15,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import Plan, SitePlan
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
+from skerry.planning.visits import VisitCosts
 
 START_UNIX_S = 1_800_000_000.0
 HOUR_S = 3600.0
@@ -38,10 +43,15 @@ class Setting:
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
     billing: Literal["sent", "both"] = "sent"
     turns: Turns = "sketch"
+    is_standing: bool | None = None  # of the owners in whole passes; None leaves it to the planner
+    offline: float = 0.0  # as told to the planner
+    outage_s: float | None = None
     poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
 
     def plan(self) -> Plan:
-        plan = self._planned()
+        seating = mock.patch.object(VisitCosts, "is_standing", self.is_standing)
+        with nullcontext() if self.is_standing is None else seating:
+            plan = self._planned()
         assert plan.align or self.passes == 0, "the planner left aligning out"
         if self.coarse:
             pieces, batch_bytes = Topology(plan.cells).piece_count(1), plan.merge.contribution_bytes // COARSE_BATCHES
@@ -71,6 +81,8 @@ class Setting:
                 duration_s=self.duration_s,
                 round_trip_s=self.round_trip_s,
                 packet_overhead_bytes=self.packet_overhead_bytes,
+                offline=self.offline,
+                outage_s=self.outage_s,
                 steps=self.steps,
                 precision=self.precision,
                 align=self.passes != 0,
@@ -86,6 +98,15 @@ class Setting:
 
 def _poor(site: SitePlan) -> SitePlan:
     return SitePlan(site.name, site.region, site.budget_bytes * 2 // 5, site.up_bytes_s / 4, site.down_bytes_s / 4)
+
+
+def with_seating(setting: Setting, seed: int) -> Setting:
+    """The planner would give models as small as these no standing owners, so most seeds insist on them."""
+    return (
+        replaced(setting, is_standing=Random(f"seating {seed}").random() < 0.75)
+        if setting.turns == "whole"
+        else setting
+    )
 
 
 def planned_passes(plan: Plan) -> int:

@@ -53,5 +53,6 @@ def _visits(fleet: Fleet, plan: VisitPlan) -> Iterator[str]:
         )
         yield (
             f"{sum(state.stale for state in states) / max(1, gradients):.1%} of gradients were taken at a stale view,"
-            f" at most {max(state.most_behind for state in states)} steps behind"
+            f" {sum(state.behind for state in states) / max(1, gradients):.2f} steps behind in the mean of all and"
+            f" at most {max(state.most_behind for state in states)}"
         )

@@ -16,6 +16,7 @@ from simulator.loop import Call, Process, settle
 from simulator.network import Link, Network
 from simulator.stand_ins import true_size, true_start
 from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.formats.messages import Urgency
 from skerry.net.packets import SEGMENT_BYTES, Packets
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS, Patience, Redials, crossing_s, handshake_s
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
@@ -92,6 +93,8 @@ class SimulatedTransport:
         self._connected = Signal()
         self._felt_speed = 1.0
         self._flows = 0  # of bulk, under way
+        self._sending = self._receiving = 0  # those that a standby's copies wait for, as long as its patience allows
+        self._flow_ended = Signal()
 
     async def start(self, meter: Meter, handler: Handler) -> None:
         self._meter, self.handler = meter, handler
@@ -326,9 +329,21 @@ class SimulatedTransport:
         progress = progress or Progress()
         progress.payload, progress.chunks = parcel.payload, chunks
         unsent_bytes = size_bytes
-        self._flows += 1
+        is_spare = parcel.purpose is Purpose.HANDOVER and parcel.urgency is Urgency.RESTORING
+        far = end.other.owner
+
+        def is_idle() -> bool:
+            return not (self._sending or far._receiving)
+
+        self._flows, self._sending, far._receiving = (
+            self._flows + 1,
+            self._sending + (not is_spare),
+            far._receiving + (not is_spare),
+        )
         try:
             for number in range(chunks):
+                if is_spare:  # the only urgency that is simulated
+                    await until(is_idle, self._flow_ended, far._flow_ended, timeout_s=self.patience.planned_s / 2)
                 await self._meter.spend(chunk_bytes, parcel.purpose, bulk=True)
                 self._felt_speed = self.link.speed
                 room: asyncio.Future[None] = self.process.create_future()
@@ -342,7 +357,13 @@ class SimulatedTransport:
             if unsent_bytes > 0 and self.process.alive and not (end.open and self._network.passes(self.site, end.peer)):
                 window_bytes = self.link.up_bytes_s * self.link.speed * 2 * self._network.one_way_s / self._flows
                 self.process.create_task(self._waste(min(unsent_bytes, round(window_bytes)), parcel.purpose))
-            self._flows -= 1
+            self._flows, self._sending, far._receiving = (
+                self._flows - 1,
+                self._sending - (not is_spare),
+                far._receiving - (not is_spare),
+            )
+            self._flow_ended.fire()
+            far._flow_ended.fire()
 
     async def _waste(self, size_bytes: int, purpose: Purpose) -> None:
         """A flow goes on sending into a broken connection for a round trip, at its share of the link."""

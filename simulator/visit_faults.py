@@ -5,12 +5,13 @@ from dataclasses import replace
 from functools import partial
 from random import Random
 
+from simulator import owner_faults
 from simulator.broken import require
 from simulator.checks import Checks
 from simulator.faults import Heal
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.orders import draw_orders, give_order
-from simulator.plans import HOUR_S, Setting, planned_passes
+from simulator.plans import HOUR_S, Setting, planned_passes, with_seating
 from simulator.scenario import BURSTS_S, LONGEST_FAULT_S, SETTLING_S, Outcome, Storm, draw_loss, judge, unexcused
 
 MOMENTS = "visit", "visit_followed", "visit_sent", "visit_stepped", "visit_offered", "visits_over"
@@ -42,6 +43,11 @@ class VisitStorm(Storm):
         super().__init__(fleet, random)
         for kind in random.choices([self._cut_cell_off, self._slow_arithmetic], k=random.choice([0, 0, 1, 2])):
             self._schedule(kind)
+
+    def strike_owners(self, random: Random) -> None:
+        for name in random.choices(list(owner_faults.KINDS), k=random.choice([0, 1, 1, 2])):
+            kind = partial(owner_faults.KINDS[name], self.trouble)
+            self._aim(lambda site, kind=kind: self._strike(partial(kind, site)))  # type: ignore[misc]
 
     def order_to_close(self) -> None:
         fleet, random = self._fleet, self._random
@@ -141,12 +147,13 @@ def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[O
     setting = draw_setting(random, small=small)
     if Random(f"poor {seed}").random() < 0.2 and setting.sites >= 12:
         setting = replace(setting, poor_sites=1, budget_models=8)
-    with simulate(setting.plan(), seed, parts=random.randint(1, 12)) as fleet:
+    with simulate((setting := with_seating(setting, seed)).plan(), seed, parts=random.randint(1, 12)) as fleet:
         fleet.network.whole_gossip = True
         fleet.timeline.burst_s, fleet.loss = random.choice(BURSTS_S), draw_loss(random)
         if finish and random.random() < 0.3:
             draw_orders(fleet, random)
         checks, storm = Checks(fleet), VisitStorm(fleet, random)
+        storm.strike_owners(Random(f"owners {seed}"))
         if finish:
             storm.order_to_close()
         return unexcused(*judge(seed, setting, fleet, checks, storm))
@@ -154,7 +161,7 @@ def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[O
 
 def run_lasting(seed: int) -> tuple[Outcome, list[Event]]:
     random = Random(f"lasting {seed}")
-    setting = draw_setting(random)
+    setting = with_seating(draw_setting(random), seed)
     with simulate(setting.plan(), seed) as fleet:
         fleet.network.whole_gossip, fleet.timeline.burst_s = True, random.choice(BURSTS_S)
         return unexcused(*judge(seed, setting, fleet, Checks(fleet), LastingFault(fleet, random)))

@@ -13,7 +13,7 @@ from simulator.checks import Checks
 from simulator.faults import Heal, Trouble
 from simulator.fleet import Event, Fleet, simulate
 from simulator.loop import Livelock
-from simulator.plans import HOUR_S, Setting, planned_passes
+from simulator.plans import HOUR_S, Setting, planned_passes, with_seating
 from simulator.scenario import Outcome
 from simulator.summary import summary
 from simulator.visit_checks import mean_steps
@@ -41,6 +41,8 @@ class Weather:
     slow_share: float = 0.0  # of the sites, whose processors are ten times slower
     slow_links_share: float = 0.0  # and whose links are
     packet_loss: float = 0.0
+    region_s: tuple[float, float] | None = None  # like `away_s`, for the sites of one region
+    dead_share: float = 0.0  # of the sites, which die for good between the cutoff and the planned end of the passes
 
     def begin(self, trouble: Trouble, random: Random) -> None:
         faults: dict[Kind, Callable[[int], Heal]] = {
@@ -56,6 +58,13 @@ class Weather:
         for machine in random.sample(fleet.machines, round(self.slow_links_share * len(fleet.machines))):
             trouble.slow_down(machine.site, 1 / SLOWNESS)
         fleet.network.packet_loss = self.packet_loss
+        for site, each in enumerate(fleet.plan.sites) if self.region_s else ():
+            if each.region == fleet.plan.sites[0].region and self.region_s:
+                after_s, lasts_s = self.region_s
+                timeline.at(fleet.cutoff_s + after_s, lambda s=site, t=lasts_s: timeline.after(t, faults[self.kind](s)))
+        for site in random.sample(range(len(fleet.machines)), round(self.dead_share * len(fleet.machines))):
+            assert fleet.plan.align
+            timeline.at(fleet.cutoff_s + random.uniform(0, fleet.plan.align.expected_s), trouble.die, site)
         if self.away_s:
             by_region = sorted(
                 range(len(fleet.machines)), key=lambda site: (fleet.plan.sites[site].region, random.random())
@@ -78,8 +87,8 @@ def demand_progress(fleet: Fleet, weather: Weather, by_s: float, passes_share: f
     steps = mean_steps(fleet, manifest) + plan.align.sums.closing_passes if plan.align.visits else passes
     require(steps >= passes_share * planned, f"progress: {steps:.1f} steps in {passes} passes, of {planned}")
     within_s = FINISHING_SPELLS * max(weather.spell_s, plan.link.patience_s) + plan.align.duration_s
-    fleet.run_until(lambda: all(machine.final for machine in fleet.machines), within_s)
-    late = [machine.site for machine in fleet.machines if not machine.final]
+    fleet.run_until(lambda: all(machine.final or machine.is_dead for machine in fleet.machines), within_s)
+    late = [machine.site for machine in fleet.machines if not (machine.final or machine.is_dead)]
     require(not late, f"progress: sites {late} lack the final model {within_s:.0f} s after the first had it")
 
 
@@ -109,7 +118,7 @@ def run_seed(seed: int, *, whole: bool = False) -> tuple[Outcome, list[Event]]:
         setting = replace(
             setting, turns="whole", sites=setting.sites + setting.cell_size, passes=random.choice([8, 12])
         )
-    plan = setting.plan()
+    plan = (setting := with_seating(setting, seed)).plan()
     spell_s = max(weather.spell_s, 60) if weather.kind == "power" else weather.spell_s  # restarts forfeit bytes
     weather = replace(weather, spell_s=spell_s, from_s=plan.cutoff_s - LEAD_SPELLS * spell_s)
     with simulate(plan, seed, parts=random.randint(1, 12) if whole else None) as fleet:

@@ -26,7 +26,7 @@ def run(
     course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
     for number in range(10_000):
         if is_dark(cell := number % CELLS, number // CELLS):
-            course = rules.skipped(course, cell)
+            course = rules.darkened(course, cell, 0)
             continue
         course = rules.counted(course, cell, [left[cell]] * 5, [cost] * 5 * (number >= CELLS))
         course = rules.timed(plan, course, course.elapsed_s + unseen_s(number), merge_s, ENDING_S)
@@ -80,6 +80,12 @@ def test_no_clock_or_pause_costs_a_slow_fleet_over_a_fifth_of_its_passes_or_a_ca
     course = run(took_s=lambda _: 30, **wrong)[0]
     assert 106 <= course.passes <= 133 and course.progress > 0.9
     assert run(**wrong)[0].passes == run()[0].passes
+
+
+@pytest.mark.parametrize(("departures", "cause"), [(0, SHORT_OF_BYTES), (100, rules.CHURN)])
+def test_a_cell_that_was_dark_once_is_not_blamed_for_what_else_has_cost_passes(departures, cause):
+    course = run(cost=1500, is_dark=lambda cell, lap: (cell, lap) == (2, 5))[0]
+    assert rules.cut_short(PLAN, replace(course, departures=departures)) == cause
 
 
 def test_an_order_ends_the_visits_and_is_named():

@@ -86,6 +86,25 @@ def test_an_answer_gets_through_a_path_that_drops_large_packets(tmp_path):
     in_namespace(scenario)
 
 
+def test_a_link_that_goes_down_twice_is_not_taken_for_a_path_that_drops_large_packets(tmp_path):
+    async def scenario():
+        async with fleet_of(tmp_path, patience_s=60) as fleet:
+            a, _ = await fleet.start_all()
+            await a.ask(1)
+            (stuck,) = a.connections
+            forget(a)
+            asking = asyncio.create_task(a.ask(1, LARGE, 60))
+            await until(lambda: any(each is not stuck for each in a.connections))
+            drop("meta l4proto tcp")
+            timeouts = stuck.stream.stall.timeouts
+            await until(lambda: a.events or stuck.stream.stall.timeouts > timeouts + 1)
+            subprocess.run(["/sbin/nft", "flush", "ruleset"], check=True)
+            assert not [fields for event, fields in a.events if event == "smaller_packets"]
+            assert await asking == LARGE
+
+    in_namespace(scenario)
+
+
 def test_one_narrow_path_does_not_shrink_the_others():
     paths = PathMtu()
     assert paths.next_to_try(1, 300) is None

@@ -42,7 +42,8 @@ def test_every_plan_fits_its_budget_and_deadline(sites, models, overhead, method
 
 
 def test_the_reference_budget_is_spent_and_none_of_it_on_precision():
-    plan = plan_for(request())
+    assert forecast(plan_for(request())).unspent_bytes < 0.05 * M
+    plan = plan_for(request(align_s=3500))
     assert plan.merge.bits == plan_for(request(models=30)).merge.bits < 3
     expected = forecast(plan)
     assert expected.unspent_bytes < 0.05 * M

@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.planning.align import work_s
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
 from skerry.whole.cutting import block_shapes
@@ -14,7 +15,9 @@ from tests.planning.test_align import HOUR_S, northwake, request
 
 @settings(derandomize=True, deadline=None, max_examples=40, database=None)
 @given(st.integers(64, 2000), st.floats(3, 60), st.integers(0, 80), st.floats(6, 200))
-def test_every_plan_of_visits_fits_its_budget_and_half_of_the_run(sites, models, overhead, hours):
+def test_every_plan_of_visits_fits_its_budget_and_takes_over_half_of_the_run_only_to_fill_it(
+    sites, models, overhead, hours
+):
     changes = {"turns": "whole", "packet_overhead_bytes": overhead, "duration_s": hours * HOUR_S}
     plan = plan_for(request(sites, models=models, **changes))
     expected, align, held = forecast(plan), plan.align, plan.budget
@@ -24,14 +27,29 @@ def test_every_plan_of_visits_fits_its_budget_and_half_of_the_run(sites, models,
     assert visits.laps * visits.visit_bytes + visits.closing_bytes < align.allowance_bytes
     assert expected.sent_bytes + expected.reserve_bytes < expected.budget_bytes
     assert held.merge_bytes + held.align_bytes + held.seal_bytes > expected.busiest_merge_bytes
-    assert expected.floor_s < expected.window_s < plan.duration_s - plan.cutoff_s <= plan.duration_s / 2 + 1e-6
-    assert 2 * visits.visit_s * 0.8 * align.passes(cells) <= visits.duration_s < align.duration_s
+    assert expected.floor_s < expected.window_s < plan.duration_s - plan.cutoff_s <= 0.8 * plan.duration_s + 1e-6
+    assert plan.cutoff_s >= plan.duration_s / 2 - 1e-6 or align.expected_s > 0.6 * align.duration_s
+    least_s = visits.visit_s - visits.gradient_s + work_s(plan.layout)
+    assert 2 * least_s * 0.8 * align.passes(cells) <= visits.duration_s < align.duration_s
     assert plan.gossip.rounds
 
 
 def test_at_the_real_size_bytes_limit_the_visits_and_time_does_not():
     plan, unhurried = (plan_for(northwake(turns="whole", align_s=each)) for each in (None, 55 * HOUR_S))
     assert plan.align.visits.laps == unhurried.align.visits.laps > 30
+
+
+def test_outages_lengthen_the_forecast_and_short_ones_most():
+    weathers = {}, {"offline": 0.15, "outage_s": HOUR_S}, {"offline": 0.15, "outage_s": 60}, {"offline": 0.3}
+    plans = [plan_for(request(96, turns="whole", duration_s=72 * HOUR_S, **each)).align for each in weathers]
+    assert [each.visits.visit_s for each in plans] == sorted({each.visits.visit_s for each in plans})
+    assert all(each.expected_s < 0.9 * each.duration_s for each in plans)
+
+
+def test_owners_stand_unless_a_small_model_in_a_large_calm_fleet_cannot_pay_for_it():
+    assert plan_for(northwake(turns="whole")).align.visits.is_standing
+    assert not plan_for(request(600, turns="whole")).align.visits.is_standing
+    assert plan_for(request(600, turns="whole", offline=0.15)).align.visits.is_standing
 
 
 def test_a_larger_model_takes_more_rows_in_a_pass():

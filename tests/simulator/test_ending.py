@@ -324,8 +324,8 @@ def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step
         assert len(fleet.events("visit_stepped")) == 6
 
 
-def test_an_owner_that_pauses_briefly_is_not_replaced():
-    with fleet_of(True, 2, parts=1, spare_models=3) as (fleet, trouble):
+def test_an_owner_without_a_standby_that_pauses_briefly_is_not_replaced():
+    with fleet_of(True, 2, parts=1, spare_models=3, is_standing=False) as (fleet, trouble):
         make_passes(fleet, 4)
         fleet.run_for(15)
         owner = next(event.site for event in reversed(fleet.events("visit")) if event.fields["owned"])

@@ -86,11 +86,6 @@ def test_three_cells_on_a_small_budget_keep_their_passes_when_a_third_of_the_sit
         assert not fleet.finals[0].manifest.cut_short
 
 
-@known("the next owners give up on holders whose cell cannot record their bytes")
-def test_full_disks_at_half_of_a_cell_lose_no_steps():
-    assert not healing.run_seed(32002910, whole=True)[0].broken
-
-
 @known("a turn knows nothing of whom the last one missed")
 def test_an_absence_that_spans_two_turns_is_noticed_once():
     assert not healing.run_seed(45000413)[0].broken
@@ -110,11 +105,6 @@ def test_a_small_budget_keeps_half_of_its_passes_under_churn():
 @known("nothing makes the result again")
 def test_passes_outlast_the_rot_of_every_disk_that_has_their_result():
     assert not scenario.run_seed(44002651, small=True)[0].broken
-
-
-@known("its gradient comes after their grace")
-def test_a_busy_owner_is_in_most_steps_of_the_other_owners():
-    assert not healing.run_seed(31001739, whole=True)[0].broken
 
 
 @known("whole passes offer only their last model")

@@ -20,14 +20,14 @@ def run_to_visit(fleet, number):
 
 
 def hang_steps(monkeypatch, visit, parts):
-    async def step(desk, part, state, gradients, steering, original=StandInDesk.step):
+    async def total(desk, part, gradients, steering, original=StandInDesk.total):
         if _steering(steering).visits == visit and part in parts and part not in hung:
             hung[part] = desk._site
             await asyncio.Future()
-        return await original(desk, part, state, gradients, steering)
+        return await original(desk, part, gradients, steering)
 
     hung = {}
-    monkeypatch.setattr(StandInDesk, "step", step)
+    monkeypatch.setattr(StandInDesk, "total", total)
     return hung
 
 
@@ -67,7 +67,7 @@ def test_only_one_visit_waits_for_a_step_that_hangs(monkeypatch):
 
 def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
     hung = hang_steps(monkeypatch, 2, range(5))
-    with visiting(2, 5, parts=5) as (fleet, trouble):
+    with visiting(2, 5, parts=5, is_standing=False) as (fleet, trouble):
         run_to_visit(fleet, 2)
         for site in range(10):
             give_order(fleet, site, fleet.cutoff_s, quick=True)

@@ -14,6 +14,7 @@ from simulator.fleet import simulate
 from simulator.plans import Setting, planned_passes
 from simulator.transport import SimulatedTransport
 from skerry.budget.meter import Purpose
+from skerry.merge.visits import caller
 from skerry.merge.visits.gauge import Gauge
 from tests.simulator.telling import DAY_S, run_to
 
@@ -37,22 +38,26 @@ def run_visits(fleet):
 @pytest.mark.parametrize("packet_loss", [0, 0.03])
 def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(monkeypatch, packet_loss):
     monkeypatch.setattr(SimulatedTransport, "is_slow", lambda *_: False)  # short transfers strain no connection
-    with simulate(planned(room=0.9), 0, parts=4) as fleet:
+    judged, original = Counter(), caller._slow
+    monkeypatch.setattr(caller, "_slow", lambda *given: judged.update(found := original(*given)) or found)
+    with simulate(planned(room=0.9, is_standing=False), 0, parts=4) as fleet:
         slow = {cell[3] for cell in fleet.plan.cells}
         for site in slow:
             Trouble(fleet).slow_down(site, 0.1)
         fleet.network.packet_loss = packet_loss
         run_visits(fleet)
-        owners = {event.site for event in fleet.events("visit") if event.fields["owned"] and event.fields["number"] > 3}
-    assert owners == set(range(SITES)) - slow
+        owners = {event.site for event in fleet.events("visit_owned") if event.fields["number"] > 3}
+    assert not owners & slow and {site for site, visits in judged.items() if visits > 1} == slow
 
 
-def test_with_time_to_spare_no_timing_keeps_a_member_from_spending_its_bytes(monkeypatch):
+def test_a_member_that_its_timings_call_slow_owns_nothing_even_with_time_to_spare(monkeypatch):
     rates = defaultdict(cycle([1, 2_000_000, 2_000_000]).__next__)
     monkeypatch.setattr(Gauge, "best_bytes_s", property(rates.__getitem__))
-    with simulate(planned(room=10), 0, parts=4) as fleet:
+    with simulate(planned(room=10, is_standing=False), 0, parts=4) as fleet:
         run_visits(fleet)
-        assert {event.site for event in fleet.events("visit") if event.fields["owned"]} == set(range(SITES))
+        gauges = (machine.incarnation.site.align.visits._calls.gauge for machine in fleet.machines)
+        quick = {site for site, gauge in enumerate(gauges) if gauge.best_bytes_s > 1}
+        assert {event.site for event in fleet.events("visit_owned")} == quick < set(range(SITES))
 
 
 def test_a_member_that_only_its_timings_call_slow_is_still_waited_for(monkeypatch):
@@ -113,12 +118,12 @@ def test_a_churning_fleet_that_would_end_in_time_keeps_its_passes():
 
 @pytest.mark.parametrize("room", [10, 1])
 def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_steps(monkeypatch, room):
-    async def step(desk, part, state, gradients, steering, original=StandInDesk.step):
+    async def total(desk, part, gradients, steering, original=StandInDesk.total):
         steps.update(list(gradients))
-        return await original(desk, part, state, gradients, steering)
+        return await original(desk, part, gradients, steering)
 
     steps = Counter()
-    monkeypatch.setattr(StandInDesk, "step", step)
+    monkeypatch.setattr(StandInDesk, "total", total)
     with simulate(planned(room, sites=16, parameters=20_000_000, passes=8), 0, parts=4) as fleet:
         for cell in fleet.plan.cells:
             Trouble(fleet).slow_arithmetic(cell[3], 3)

@@ -15,6 +15,7 @@ from skerry.fleet.config import load_fleet
 from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import PaceSettings, StepSettings, WholeSettings
 from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.desk import ViewName
 from skerry.ops.provision import site_folder, write_bundles
 from skerry.planning.planner import make_plan
 from skerry.tasks.model import describe, load_state, state_of
@@ -109,13 +110,15 @@ class Course:
         readings = {site: reading for site, desk in desks.items() if (reading := desk.reading())}
         self.steering = await owners[0].steer(self.steering, readings, self._done * self._share, self._share)
         for part, owner in enumerate(owners):
-            await owner.follow(part, self.states[part])
+            await owner.follow(ViewName(part), self.states[part])
             for desk in desks.values():
-                await desk.apply(part, await owner.update_since(part, desk.lineages()[part]))
+                await desk.apply(ViewName(part), await owner.update_since(ViewName(part), desk.lineages()[part]))
         sent = {site: await desk.gradients(self.steering, within_s, 1.0) for site, desk in desks.items()}
         for part, owner in enumerate(owners):
             gradients = {site: each[part] for site, each in sent.items() if each}
-            self.states[part] = await owner.step(part, self.states[part], gradients, self.steering)
+            self.states[part] = await owner.step(
+                part, self.states[part], await owner.total(part, gradients, self.steering)
+            )
         self._done += 1
         return sent
 

@@ -1,11 +1,12 @@
 import functools
+import math
 from contextlib import suppress
 
 import numpy as np
 import pytest
 
 from skerry.formats.whole import CodingSettings, WholeSettings
-from skerry.whole import gradients, owner, wire
+from skerry.whole import gradients, owner, totals, wire
 from skerry.whole.blocks import cut, spread
 from skerry.whole.rounding import Rounded, spacing_for
 from skerry.whole.states import State
@@ -227,3 +228,13 @@ def test_wrong_numbers_under_a_right_checksum_are_refused_or_leave_finite_weight
             assert np.isfinite(View.first(block).changed(change).weights).all()
             refused -= 1
     assert 20 < refused < 90
+
+
+def test_a_rounded_total_steps_nearly_as_the_exact_one_also_in_its_weak_directions():
+    total = noise(3) @ (noise(4, (150, 150)) / np.arange(1, 151, dtype=np.float32)[:, None])
+    message = totals.write(BLOCK, total, SETTINGS.coding)
+    exact, rounded = orthogonal(total), orthogonal(totals.read(BLOCK, message))
+    assert spread(rounded - exact) < 0.12 * spread(exact)
+    assert (
+        8 * len(message) < (SETTINGS.coding.momentum_bits + 0.3) * BLOCK.size + math.log2(BLOCK.fineness) * BLOCK.size
+    )

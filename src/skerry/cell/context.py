@@ -85,7 +85,8 @@ class Context:
     def defers_repairs(self) -> bool:
         """Whether to give absent members time to return, before redoing their work. That only saves bytes."""
         is_low = self.account.ledger.bulk_room < LOW_SHARE * self.plan.budget.merge_bytes
-        state = CellState.STEADY if self.has_ample_bytes() else self.cell_state()
+        buys_passes = bool(self.plan.align and self.plan.align.visits)  # with every byte that the average leaves
+        state = CellState.STEADY if self.has_ample_bytes() and not buys_passes else self.cell_state()
         return state is CellState.FLAPPING or (state is CellState.DEGRADED and (is_low or self.health.has_restarts()))
 
     async def until_settled(self) -> None:

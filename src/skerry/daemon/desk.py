@@ -5,7 +5,7 @@ The trainer is asked only for readings, gradients and the correction. A site wit
 
 import asyncio
 import shutil
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -20,7 +20,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.visits import Lineage
 from skerry.linux import release_freed_memory
 from skerry.merge.align.trainer_port import Correct, Errand, Load, Offer, Pass, Read
-from skerry.merge.desk import Told
+from skerry.merge.desk import Told, ViewName
 from skerry.tensors.files import StoredState
 from skerry.whole.kinds import Kinds
 from skerry.whole.part_view import PartView
@@ -46,6 +46,7 @@ class SiteDesk:
         self._layout, self._settings = plan.layout, plan.align.visits.settings
         self._folder, self._trainer, self._digest = folder, trainer, digest
         self._saved: list[SavedView] = []
+        self._kept: dict[ViewName, SavedView] = {}  # of other cells
         self._reader: asyncio.Task[None] | None = None
         self._reading: bytes | None = None
         self._read_trainer, self._is_reading_old = 0, False  # the first counts trainers, as they attach
@@ -67,10 +68,10 @@ class SiteDesk:
             except (BadInput, OSError):
                 self._awaited = "its own disk (it cannot read the average)"
                 await asyncio.sleep(DISK_PAUSE_S)
-        return [each.part.size for each in self._saved]
+        return [each.part.load for each in self._saved]
 
     def close(self) -> None:
-        self._saved = []
+        self._saved, self._kept = [], {}
         if self._reader:
             self._reader.cancel()
         asyncio.get_running_loop().run_in_executor(None, self._clear)
@@ -103,15 +104,22 @@ class SiteDesk:
             known.adjusts, known.average_loss, known.loss, known.is_falling, known.attempt.number, known.is_idle
         )
 
-    async def follow(self, part: int, state: bytes) -> None:
-        await asyncio.to_thread(self._of(part).change, PartView.following, state)
+    async def lineage(self, view: ViewName) -> Lineage:
+        return (await self._named(view)).view.lineage
 
-    async def update_since(self, part: int, lineage: Lineage) -> bytes:
-        saved = self._of(part)
+    def keep_only(self, parts: Collection[int]) -> None:
+        for view in [view for view in self._kept if view.part not in parts]:
+            asyncio.get_running_loop().run_in_executor(None, self._kept.pop(view).forget)
+
+    async def follow(self, view: ViewName, state: bytes) -> None:
+        await asyncio.to_thread((await self._named(view)).change, PartView.following, state)
+
+    async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:
+        saved = await self._named(view)
         return await asyncio.to_thread(saved.view.update_since, saved.part, lineage)
 
-    async def apply(self, part: int, update: bytes) -> None:
-        await asyncio.to_thread(self._of(part).change, PartView.updated, update)
+    async def apply(self, view: ViewName, update: bytes) -> None:
+        await asyncio.to_thread((await self._named(view)).change, PartView.updated, update)
 
     async def gradients(
         self, steering: bytes, within_s: float, size: float, present: Present = ()
@@ -120,8 +128,11 @@ class SiteDesk:
         offer = await self._ask_at(views, Pass(_steering(steering), within_s, size, present), self._has_working_trainer)
         return offer.addends if offer else None
 
-    async def step(self, part: int, state: bytes, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
-        return await asyncio.to_thread(self._of(part).part.step, state, gradients, _steering(steering))
+    async def total(self, part: int, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
+        return await asyncio.to_thread(self._of(part).part.total, gradients, _steering(steering))
+
+    async def step(self, part: int, state: bytes, total: bytes) -> bytes:
+        return await asyncio.to_thread(self._of(part).part.step, state, total)
 
     async def state_of_view(self, part: int) -> bytes:
         saved, settings = self._of(part), self._settings
@@ -141,6 +152,14 @@ class SiteDesk:
         if not 0 <= part < len(self._saved):
             raise ValueError("there is no such part")
         return self._saved[part]
+
+    async def _named(self, view: ViewName) -> SavedView:
+        own = self._of(view.part)
+        if view.cell is None:
+            return own
+        if view not in self._kept:
+            self._kept.setdefault(view, await asyncio.to_thread(own.of_cell, view.cell))
+        return self._kept[view]
 
     def _restored(self, kinds: Kinds, drawer: Drawer) -> list[SavedView]:
         average = StoredState(self._folder.average)

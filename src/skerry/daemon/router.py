@@ -17,7 +17,7 @@ from skerry.formats.chunks import CHUNKS_PREFIX
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.plan import OBSERVER
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
-from skerry.formats.visit_messages import RollCall, Roster, VisitRequest
+from skerry.formats.visit_messages import VisitRequest
 from skerry.merge import chunks
 from skerry.merge.align import stage
 from skerry.merge.holding import HELD, PACED, STALLS
@@ -80,8 +80,6 @@ class Router:
                 raise Refusal(ONLY_ORDERS)
             case m.Hello() | m.Inspect() | m.Pull():
                 return
-            case RollCall() | Roster():
-                concerned = []
             case _ if (
                 isinstance(request, m.Gossip | m.PullParent | m.AskFlaw | m.Relay | AlignRequest | VisitRequest)
                 and peer != OBSERVER

@@ -36,6 +36,10 @@ class Drawer:
             finally:
                 draft.unlink(missing_ok=True)
 
+    def remove(self, name: str) -> None:
+        with suppress(OSError):
+            (self._folder / name).unlink()
+
     def _label(self, name: str) -> bytes:
         return f"{self._digest} {name}".encode()
 
@@ -43,12 +47,20 @@ class Drawer:
 class SavedView:
     """For worker threads. `view` may be read at any time."""
 
-    def __init__(self, part: Part, drawer: Drawer) -> None:
-        self.part, self._drawer, self._changing = part, drawer, threading.Lock()
-        self.view = drawer.read(str(part.number), PartView) or PartView()
+    def __init__(self, part: Part, drawer: Drawer, name: str | None = None) -> None:
+        self.part, self._drawer, self._name, self._changing = part, drawer, name or str(part.number), threading.Lock()
+        self.view = drawer.read(self._name, PartView) or PartView()
+
+    def of_cell(self, cell: int) -> "SavedView":
+        """Another cell's view of the same part, as its owner keeps it."""
+        return SavedView(self.part, self._drawer, f"{self.part.number}-of-{cell}")
 
     def change(self, how: Callable[[PartView, Part, bytes], PartView], message: bytes) -> None:
         with self._changing:
             if (view := how(self.view, self.part, message)) is not self.view:
                 self.view = view
-                self._drawer.write(str(self.part.number), view)
+                self._drawer.write(self._name, view)
+
+    def forget(self) -> None:
+        with self._changing:
+            self._drawer.remove(self._name)

@@ -113,6 +113,8 @@ class LinkTable(Table):
     down_bytes_s: Rate = Field(alias="down")
     round_trip_s: Duration = Field(alias="round_trip")
     packet_overhead_bytes: Bytes = Field(0, alias="packet_overhead", le=1000)
+    offline: Annotated[float, from_text(units.parse_share)] = Field(0.0, le=0.4)
+    outage_s: Duration | None = Field(None, alias="outage")
     # "bbr" is up to twice as fast where 5% of packets are lost at random, and up to a quarter slower on clean links.
     # Choose it only for links that lose packets while they are idle. "reno" gains nothing. See journal/transport.md.
     congestion: Annotated[Literal["cubic", "bbr", "reno"], _lower] = "cubic"

@@ -11,6 +11,13 @@ Sites = tuple[Count, ...]
 Link = tuple[Count, Count]  # a site, and one that it cannot reach
 
 
+class Beginning(NamedTuple):
+    """What has arrived of a piece: see `merge.pieces.resume`."""
+
+    size_bytes: Count
+    digest: bytes
+
+
 class Message(Struct, frozen=True, array_like=True, omit_defaults=True):
     pass
 

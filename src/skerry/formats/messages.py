@@ -6,12 +6,12 @@ from typing import Annotated, Literal, NamedTuple
 from msgspec import Meta, Struct
 
 from skerry.formats.align import Candidate, Outcome
-from skerry.formats.align_messages import AlignRequest
+from skerry.formats.align_messages import AlignRequest, Beginning
 from skerry.formats.manifest import Decision, Flaw, Record, Seal
 from skerry.formats.plan import OBSERVER
 from skerry.formats.task_version import TaskVersion
 from skerry.formats.traces import Traces
-from skerry.formats.visit_messages import Fetch, VisitRequest
+from skerry.formats.visit_messages import Fetch, VisitRequest, Wanted
 from skerry.formats.withheld import Withheld
 
 Count = Annotated[int, Meta(ge=0)]
@@ -181,14 +181,7 @@ class Urgency(IntEnum):
     FORWARDING = 0  # a sum that a whole cell waits for; none exists until storing is over
     ADDING = 1  # a sum waits for it, or a peer that is to get it from us
     SPREADING = 2  # only this site waits for it
-    RESTORING = 3  # one more copy of a decided contribution
-
-
-class Beginning(NamedTuple):
-    """What has arrived of a piece: see `merge.pieces.resume`."""
-
-    size_bytes: Count
-    digest: bytes
+    RESTORING = 3  # one more copy of a decided contribution, or of a lot's state
 
 
 class Pull(Message, frozen=True, tag=9):
@@ -335,7 +328,8 @@ class Relayed(Message, frozen=True):
 
 def urgency_of(request: "Request") -> Urgency:
     if isinstance(request, Fetch):
-        return Urgency.ADDING if request.is_urgent else Urgency.SPREADING
+        is_spare = request.wanted in (Wanted.STATES, Wanted.STEP)  # for a standby
+        return Urgency.ADDING if request.is_urgent else Urgency.RESTORING if is_spare else Urgency.SPREADING
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
 

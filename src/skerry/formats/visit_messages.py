@@ -1,12 +1,13 @@
 """What sites say to each other in whole passes. `merge.visits` explains the terms."""
 
+from collections.abc import Iterable
 from enum import IntEnum
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, Self
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from skerry.formats.align import Candidate
-from skerry.formats.align_messages import Count, Message, Sites
+from skerry.formats.align_messages import Beginning, Count, Message, Sites
 from skerry.formats.visits import Lineage
 
 
@@ -46,6 +47,7 @@ class Course(Message, frozen=True):
         tuple[float, float], ...
     ] = ()  # rising shares of the classes that are theirs, and from what progress
     departures: Count = 0  # roll calls that have missed a member which the one before had found
+    skips: Count = 0  # visits that dark cells have not taken
 
 
 class Baton(Message, frozen=True):
@@ -55,13 +57,17 @@ class Baton(Message, frozen=True):
     course: Course
     holders: tuple[tuple[Holder, ...], ...] = ()  # of each part's states, the newest first
     steering: bytes = b""
+    seats: tuple[Sites, ...] = ()  # each lot's owner and standby
+    missed_calls: tuple[
+        tuple[Count, Count], ...
+    ] = ()  # those of them that have missed roll calls, and how many in a row
 
 
 class Lot(Message, frozen=True):
-    """The parts that one member owns in a visit."""
+    """Parts that are owned together."""
 
     parts: Sites
-    owners: Sites  # that member, and its stand-ins
+    owners: Sites  # the owner, and its standby if it has one
     relays: dict[Count, Count]  # whom a member asks for the update, if not the owner
 
 
@@ -129,7 +135,7 @@ class Offer(Message, frozen=True, tag=53):
 
 
 class Wanted(IntEnum):
-    STATES = 0  # of these parts, from that visit or a later one
+    STATES = 0  # what takes the asker's states of these parts to the peer's, if those have more steps
     VIEWS = 1  # what takes the asker's views of these parts to the peer's, as they are
     UPDATES = 2  # the same, once the peer has this visit's changes of a lot
     GRADIENTS = 3  # for a lot
@@ -144,6 +150,7 @@ class Wanted(IntEnum):
     STATE_OF_VIEW = 12  # those views, as states
     READY = 13  # nothing, if the peer's trainer is at work, its batches no longer fail, and it has a quorum
     OTHER_READY = 14  # the same of that site, for an asker that cannot reach it
+    STEP = 15  # like `STATES`, once the peer has made this visit's step
 
 
 class Fetch(Message, frozen=True, tag=54):
@@ -153,11 +160,12 @@ class Fetch(Message, frozen=True, tag=54):
     number: Count
     caller: Count = 0
     which: Sites = ()  # parts, or one lot
-    lineages: tuple[Lineage, ...] = ()
+    lineages: tuple[Lineage, ...] = ()  # of the asker's views or states
     hold_s: Annotated[float, Meta(ge=0)] = 0
     is_urgent: bool = False  # others wait for the asker
     awaits_step: bool = False  # for states that are still being made
     is_last: bool = False  # for the result, so the seal pays
+    begun: dict[Count, Beginning] = field(default_factory=dict)  # what has arrived of each payload
 
 
 class Copy(Message, frozen=True, tag=55):
@@ -168,9 +176,19 @@ class Copy(Message, frozen=True, tag=55):
 
 
 class Fetched(Message, frozen=True):
-    payloads: tuple[bytes, ...] | None = None
+    pieces: dict[int, bytes] | None = (
+        None  # the payloads by their places. Under `~place`, the rest of one that was begun
+    )
     is_coming: bool = False  # so ask again
     held_s: float = 0  # before bulk was handed to the link
+
+    @classmethod
+    def of(cls, payloads: Iterable[bytes] | None) -> Self:
+        return cls(None if payloads is None else dict(enumerate(payloads)))
+
+    @property
+    def payloads(self) -> tuple[bytes, ...] | None:
+        return None if self.pieces is None else tuple(self.pieces[place] for place in sorted(self.pieces))
 
 
 VisitRequest = Roster | RollCall | Probe | Offer | Fetch | Copy

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from skerry.formats.whole import WholeSettings
 
@@ -32,6 +32,22 @@ class VisitPlan(Struct, frozen=True):
     rows: int  # the most that a member takes in a visit
     settings: WholeSettings = WholeSettings()
     result_bytes: int = 0  # that the members of `last_cells` keep too, to share the result among themselves
+    absence_s: float | UnsetType = UNSET  # for which the average waits for a silent site, if longer than the grace
+    standby_bytes: int | UnsetType = UNSET  # of the total that a standby is sent. Unset, each visit's members own
+
+    @property
+    def is_standing(self) -> bool:
+        """Whether owners keep their lots from visit to visit, each with a standby."""
+        return self.standby_bytes is not UNSET
+
+    @property
+    def total_bytes(self) -> int:
+        return self.standby_bytes or 0
+
+
+def cell_of(number: int, cells: int) -> int:
+    """That makes the visit of this number."""
+    return (number - 1) % cells
 
 
 def last_cells(cells: int) -> set[int]:

@@ -36,6 +36,7 @@ UNREACHABLE = "its cell could not reach it after the cutoff"
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
 MOST_GRACES = 2
+ABSENCES, MOST_LEEWAY = 4, 4  # times the longest absence that has been seen, and at most times the planned wait
 QUIET_TICKS = 1.5  # a site's grace period begins when it is asked, so one that has not stored is asked this often
 LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
 OWN_FAULT_FACTOR = 2  # the same, for the first deadline
@@ -224,7 +225,7 @@ class Decide:
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
         if not self._context.peers.is_up(site):
             silent_s = max(silent_s, self._unheard_s.get(site, 0.0) / MOST_GRACES)
-        if silent_s >= self._context.grace_for_s(site):
+        if silent_s >= self._context.grace_for_s(site) + self._leeway_s():
             return UNREACHABLE
         return TOO_LATE if self._is_late() else None
 
@@ -237,7 +238,18 @@ class Decide:
         return is_past and not self._context.health.has_many_absent()
 
     def _is_past(self, deadline_s: float, planned_s: float) -> bool:
-        return self._waited_s >= max(deadline_s, planned_s * self._context.slowness)
+        return self._waited_s >= max(deadline_s, planned_s * self._context.slowness) + self._leeway_s()
+
+    def _leeway_s(self) -> float:
+        """What a run with whole passes adds to every wait, since the average takes so little of its merge.
+
+        It is longer once members have been seen to come and go, so that such outages exclude nobody.
+        """
+        context, align = self._context, self._context.plan.align
+        if not (align and align.visits) or context.peers.standing.has_order:
+            return 0.0
+        planned_s, seen_s = align.visits.absence_s or 0, ABSENCES * context.health.longest_absence_s
+        return max(0.0, min(max(planned_s, seen_s), MOST_LEEWAY * planned_s) - context.plan.merge.grace_s)
 
     def _is_at_fault(self) -> bool:
         """Whether this site has a reason of its own for not having stored, as against keepers that failed.

@@ -4,7 +4,7 @@ Whatever reads a peer's bytes raises ValueError and changes nothing, unless they
 overlap, and may be cancelled at any time. None waits for a gradient that is being taken.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from skerry.formats.class_shares import Present
@@ -22,10 +22,16 @@ class Told(NamedTuple):
     is_idle: bool = False  # they have learned nothing, although they have had time to
 
 
+class ViewName(NamedTuple):
+    part: int
+    cell: int | None = None  # whose view an owner keeps, unless it is the site's own
+
+
 class Desk(Protocol):
     async def open(self) -> Sequence[int]:
-        """Call once the average is on disk, and before all else. Returns the weights in each part, the same everywhere.
+        """Call once the average is on disk, and before all else. Returns each part's load, the same everywhere.
 
+        A load counts weights by the bytes of their gradients.
         It waits for as long as it takes, and restores the views that were saved.
         """
 
@@ -50,13 +56,19 @@ class Desk(Protocol):
     def told(self, steering: bytes) -> Told:
         """It works on a desk that is not open too."""
 
-    async def follow(self, part: int, state: bytes) -> None:
+    async def lineage(self, view: ViewName) -> Lineage:
+        """A view that the site does not have yet is the average."""
+
+    def keep_only(self, parts: Collection[int]) -> None:
+        """Forget other cells' views of all other parts."""
+
+    async def follow(self, view: ViewName, state: bytes) -> None:
         """Add one change to the view, towards the state. No bytes are the average's state."""
 
-    async def update_since(self, part: int, lineage: Lineage) -> bytes:
+    async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:
         """What makes such a view the same as this site's: the changes since, or else the whole view."""
 
-    async def apply(self, part: int, update: bytes) -> None:
+    async def apply(self, view: ViewName, update: bytes) -> None:
         """Afterwards the site can pass on the same changes."""
 
     async def gradients(
@@ -67,8 +79,11 @@ class Desk(Protocol):
         None as soon as it is clear that the trainer will give none.
         """
 
-    async def step(self, part: int, state: bytes, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
-        """The next state. Damaged gradients are left out."""
+    async def total(self, part: int, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
+        """All that a step needs of a visit. Damaged gradients are left out."""
+
+    async def step(self, part: int, state: bytes, total: bytes) -> bytes:
+        """The next state. Two sites get the same one, or very nearly if their processors differ."""
 
     async def state_of_view(self, part: int) -> bytes:
         """With a fresh optimizer, for a part whose states are all lost."""

@@ -48,6 +48,7 @@ class Health:
         self._paces: dict[int, Pace] = {}  # those of them that count as such
         self._returned_at = deque([-math.inf] * FLAPPING_RETURNS, FLAPPING_RETURNS)
         self.down_since: dict[int, float] = {}
+        self.longest_absence_s = 0.0  # of a member that has come back
         self._limit_paces()
 
     def is_up(self, site: int) -> bool:
@@ -83,6 +84,7 @@ class Health:
         """Returns how long the site was down. One that `is_new` has only started later than this one."""
         if site in self._members and not is_new:
             self._returned_at.append(now_s)
+            self.longest_absence_s = max(self.longest_absence_s, now_s - self.down_since[site])
         return now_s - self.down_since.pop(site)
 
     def presume_up(self, site: int) -> None:

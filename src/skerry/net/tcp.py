@@ -239,9 +239,14 @@ class TcpTransport:
             self._tasks.spawn(self._try_smaller_packets(connection, self._dial(peer, mss), mss))
 
     async def _try_smaller_packets(self, stuck: Connection, dial: asyncio.Task[None], mss_bytes: int) -> None:
-        """The size is to blame if a handshake gets through, and the large segment is then lost once more."""
+        """The size is to blame if the large segment is lost once more while small ones keep getting through."""
         await asyncio.shield(dial)
-        if await stuck.stream.is_lost_again():
+        if not (fresh := self._current(stuck.peer)) or fresh is stuck:
+            return
+        losing = asyncio.create_task(stuck.stream.is_lost_again())  # which ends with the connection
+        while not losing.done() and await fresh.is_prompt():
+            await asyncio.wait([losing], timeout=self._plan.link.round_trip_s)
+        if not losing.cancel() and losing.result():
             self._path_mtu.learn(stuck.peer, mss_bytes)
             if self._connector.listener:
                 self._connector.listener.limit_segments(self._path_mtu.own_mss_bytes)

@@ -30,9 +30,9 @@ from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.pinning import settings_differences
 from skerry.ops.provision import as_salvage, observer_folder, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
+from skerry.planning.align import LEAST_TRAINING_SHARE
 from skerry.planning.core import with_core_of
 from skerry.planning.gossip import gossip_bytes
-from skerry.planning.options import LEAST_TRAINING_SHARE
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, request_of
 

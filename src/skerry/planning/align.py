@@ -40,6 +40,8 @@ LEAST_VISITS, MOST_VISITS = 4, 256  # of each cell
 CALM_SHARE = 0.625  # of their time, that visits are planned to fill: at half the pace, four fifths of them still fit
 DIRECTIONS_WORTH = 0.5  # what doubling the directions in a gradient gains, against doubling the visits
 FEWEST_OWNERS = 4  # unless the blocks are of the usual size
+LEAST_TRAINING_SHARE = 0.2  # of the duration
+WHOLE_MERGE_SHARE = 0.5  # whole passes take more only if that buys more of them, or larger blocks
 SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
 
@@ -98,7 +100,7 @@ class AlignCosts:
         if visits := schedule.visits:
             return {
                 Purpose.PASSES: visits.laps * self.visit(visits.settings).pass_bytes,
-                Purpose.HANDOVER: visits.laps * self.visit(visits.settings).handover_bytes,
+                Purpose.HANDOVER: visits.laps * (visits.visit_bytes - self.visit(visits.settings).pass_bytes),
                 Purpose.SEAL: self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes // self.costs.members,
             }
         return {
@@ -173,20 +175,26 @@ def _schedule_visits(
     state_bytes = round(align.visit(WholeSettings()).payload_bytes.state)
     ending_s = align.transfer_s(state_bytes, HANDOVER_ROUND_TRIPS) + 2 * handover_s + seal_s
 
+    def filled_share(visit: VisitCosts) -> float:
+        return min(CALM_SHARE, BUSY_SHARE / visit.delay(visit.duration_s(own_s)))
+
     def laps_of(visit: VisitCosts) -> int:
         affordable = (allowance_bytes - kept_bytes) / (visit.pass_bytes + visit.handover_bytes) - 1
-        timely = (CALM_SHARE * most_s - ending_s) / (costs.cells * visit.duration_s(own_s))
+        timely = (filled_share(visit) * most_s - ending_s) / (costs.cells * visit.duration_s(own_s))
         return int(min(affordable, timely, request.most_passes or MOST_VISITS))
 
     usual = WholeSettings().block_values  # the nearest to it wins a tie
-    cuts = (align.visit(WholeSettings(each)) for each in sorted(BLOCK_VALUES, key=lambda each: abs(each - usual)))
+    given = allowance_bytes - kept_bytes, request.offline, request.outage_s
+    values = sorted(BLOCK_VALUES, key=lambda each: abs(each - usual))
+    cuts = (VisitCosts(align.layout, costs, WholeSettings(each), *given) for each in values)
     shared = (each for each in cuts if each.owners >= FEWEST_OWNERS or each.cut.block_values <= usual)
     enough = [each for each in shared if laps_of(each) >= min(LEAST_VISITS, request.most_passes or LEAST_VISITS)]
     if not enough or costs.cells < 2:
         return None
     laps = laps_of(visit := max(enough, key=lambda each: laps_of(each) * each.directions**DIRECTIONS_WORTH))
-    expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
-    duration_s = min(most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
+    least_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
+    usual_s = most_s - (0 if request.align_s else (1 - LEAST_TRAINING_SHARE - WHOLE_MERGE_SHARE) * request.duration_s)
+    duration_s = min(most_s, max(min(usual_s, max(TIME_SLACK * least_s, SHORT_RUN_S)), least_s / filled_share(visit)))
     visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request)
     visits = msgspec.structs.replace(visits, result_bytes=result_bytes)
     size, pass_bytes = _sized(0, costs, 1)  # of the closing passes, of which there are none
@@ -195,7 +203,7 @@ def _schedule_visits(
         allowance_bytes=min(allowance_bytes, kept_bytes + round((MOST_SHARE * laps + 1) * visits.visit_bytes)),
         pass_bytes=pass_bytes,
         duration_s=duration_s,
-        expected_s=expected_s,
+        expected_s=laps * costs.cells * visits.visit_s + ending_s,
         pass_s=visits.visit_s,
         closing_pass_s=sum_s(size, costs) + own_s,
         handover_s=handover_s,

@@ -16,7 +16,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import LEAST_OBSERVER_BYTES, AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
-from skerry.planning.align import AlignCosts, schedule_align
+from skerry.planning.align import LEAST_TRAINING_SHARE, AlignCosts, schedule_align
 from skerry.planning.buffers import held_in
 from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
@@ -35,7 +35,7 @@ MOST_WIPES_SHARE = 0.005  # of the budget; a smaller one leaves both to the marg
 SNAPSHOT_BITS = 2  # a site's model loses 0.2 points at this precision, and 4 at 1 bit
 SNAPSHOT_ALLOWANCE = 1.8  # times its payload: for headers, for `status`, and the quarter that is kept for the merge
 LEAST_LEARNING_MODELS = 0.25  # for gossip and aligning: with less, a core learns little (journal/least-budget.md)
-LEAST_TRAINING_SHARE, MERGE_SHARE, WHOLE_MERGE_SHARE = 0.2, 0.25, 0.5  # of the duration
+MERGE_SHARE = 0.25  # of the duration
 SHORT_MERGE_S = 600.0  # a shorter merge leaves the wait for failed sites out of its share
 
 
@@ -161,7 +161,7 @@ class Options:
     def _align_s(self, closing_s: float, window_s: float) -> float:
         """The most time for aligning and the seal."""
         duration_s, asked_s = self._request.duration_s, self._request.align_s
-        merge_s = (WHOLE_MERGE_SHARE if self._request.turns == "whole" else MERGE_SHARE) * duration_s
+        merge_s = (1 - LEAST_TRAINING_SHARE if self._request.turns == "whole" else MERGE_SHARE) * duration_s
         usual_s = max(merge_s - closing_s, min(merge_s, SHORT_MERGE_S) - window_s)
         return min(usual_s if asked_s is None else asked_s, (1 - LEAST_TRAINING_SHARE) * duration_s - closing_s)
 

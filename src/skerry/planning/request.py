@@ -50,6 +50,8 @@ class PlanRequest:
     start_unix_s: float = 0.0
     parent: str | None = None
     packet_overhead_bytes: int = 0
+    offline: float = 0.0  # the share of the time, for the mean site
+    outage_s: float | None = None  # how long that is at a time
     congestion: Literal["cubic", "bbr", "reno"] = "cubic"
     billing: Literal["sent", "both"] = "sent"
     relays: int = 0  # of the overlay
@@ -112,6 +114,8 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         start_unix_s=fleet.run.start.unix_s,
         parent=parent,
         packet_overhead_bytes=fleet.link.packet_overhead_bytes,
+        offline=fleet.link.offline,
+        outage_s=fleet.link.outage_s,
         congestion=fleet.link.congestion,
         billing=fleet.link.billing,
         relays=len(fleet.overlay.relays) if fleet.overlay else 0,

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
@@ -17,16 +19,27 @@ class Payloads(NamedTuple):
     change: float
     gradient: float
     state: float
+    total: float
 
 
 _CODING = WholeSettings().coding
 _CHANGE_BITS = math.log2(4.13 / _CODING.down_grid / (1 + _CODING.dead_zone / 2))
-MATRIX_BITS = Payloads(_CHANGE_BITS, 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits)
-VECTOR_BITS = Payloads(4.5, 5, 16)  # for each weight too
+MATRIX_BITS = Payloads(_CHANGE_BITS, 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits, _CODING.momentum_bits)
+VECTOR_BITS = Payloads(4.5, 5, 16, 12)  # for each weight too
 BLOCK_BYTES = 40  # of headers, in each message
 CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton
-HANDSHAKES_A_CELL = 12  # with the last cell's owners
+HANDSHAKES_A_CELL = 12  # with the last cell's owners, if members own the lots
+KEPT_CONNECTIONS = 100  # an owner in a larger fleet has closed a member's connection by its next visit
+SEATS_SHARE = (
+    0.4  # of a site's bytes: what a lot's owner and its standby spend together before they retire, in the mean
+)
+VIEW_CHANGES = 3.3  # what a cell's view costs a new owner, in the mean
+STANDING_WORTH = 1.06  # in bytes, since a standby saves steps also where no outages are expected
 ROUND_TRIPS = 12
+LINK_SHARE = 0.85  # of its rate, that a busy link carries
+ROW_S_A_VALUE = 3e-10  # a guess at a processor's time for each row of a gradient
+OUTAGE_DELAY = 2.7  # of a visit, for each share of the time offline, if outages last about a visit
+ABSENCE_SHARE = 0.03  # of the passes' time
 CODING_S_A_VALUE = 1e-7
 USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
 BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 47))  # the largest takes an owner 1 GB
@@ -37,6 +50,9 @@ class VisitCosts:
     layout: Layout
     costs: Costs
     cut: WholeSettings
+    allowance_bytes: float = 0.0  # of a site, for all passes
+    offline: float = 0.0  # the share of the time
+    outage_s: float | None = None
 
     @cached_property
     def _tensors(self) -> list[TensorSpec]:
@@ -79,32 +95,44 @@ class VisitCosts:
         calls = CALLS_A_MEMBER + 2 * self.owners
         return self._billed(self.payload_bytes.change + self.payload_bytes.gradient) + calls * self.costs.call_bytes
 
+    @cached_property
+    def is_standing(self) -> bool:
+        """Standing owners must dial every member, and fetch every cell's view. A small model cannot pay for that."""
+        both = self._standing_bytes, self._visiting_bytes
+        standing, visiting = (self.pass_bytes + self._for_a_member(each) for each in both)
+        return standing < (STANDING_WORTH + self.offline) * visiting
+
     @property
     def handover_bytes(self) -> int:
-        """And its part in passing the state on."""
-        handshakes = min(HANDSHAKES_A_CELL, self.owners)
-        cell_bytes = self._billed(self.payload_bytes.state) + handshakes * self.costs.handshake_bytes
-        return cell_bytes * self.costs.cells // self.costs.sites
+        """The mean member's part in what keeps the states."""
+        return self._for_a_member(self._standing_bytes if self.is_standing else self._visiting_bytes)
 
     @property
     def floor_s(self) -> float:
         """A member fetches its change, and only then sends its gradient."""
-        return (self.pass_bytes + self.handover_bytes) / self.costs.rate_bytes_s + 3 * self.costs.round_trip_s
+        return self.pass_bytes / self.costs.rate_bytes_s + 3 * self.costs.round_trip_s
 
     def duration_s(self, work_s: float) -> float:
         """Each transfer takes as long as its busiest link. Few owners need relays, and get many gradients each."""
-        (change, gradient, state), members, owners = self.payload_bytes, self.costs.columns, self.owners
+        (change, gradient, state, _), members, owners = self.payload_bytes, self.costs.columns, self.owners
         relayed = math.sqrt(members) / owners  # whole changes, that an owner sends to its relays and each passes on
         changes = min(members / owners, relayed + max(1.0, relayed))
-        busiest_bytes = (state + members * gradient) / owners + changes * change
+        busiest_bytes = (state * (not self.is_standing) + members * gradient) / owners + changes * change
         waiting_s = ROUND_TRIPS * self.costs.round_trip_s + CODING_S_A_VALUE * self._values + work_s
-        return self._billed(busiest_bytes) / self.costs.rate_bytes_s + waiting_s
+        return self._billed(busiest_bytes) / (LINK_SHARE * self.costs.rate_bytes_s) + waiting_s
+
+    def delay(self, visit_s: float) -> float:
+        """By which outages multiply a visit's time. A long one strikes fewer visits, and is not waited out."""
+        return 1 + OUTAGE_DELAY * self.offline * min(1.0, math.sqrt(visit_s / (self.outage_s or visit_s)))
 
     def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, request: PlanRequest) -> VisitPlan:
-        """`work_s` is a guess at a gradient's time. A slower machine may take a share of the time that is spare."""
-        visit_s = self.duration_s(work_s)
-        spare_s = max(0.0, duration_s / (laps * self.costs.cells) - visit_s)
-        change_bytes, gradient_bytes, state_bytes = map(round, self.payload_bytes)
+        """`work_s` is the least time for a gradient. Its rows may take a share of the time that is spare."""
+        least_s, rows = self.duration_s(work_s), request.split.visit_rows
+        rows = rows or max(USUAL_ROWS, self._values // VALUES_A_ROW)
+        spare_s = max(0.0, duration_s / (laps * self.costs.cells) / self.delay(least_s) - least_s)
+        gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
+        visit_s = self.duration_s(min(gradient_s, max(work_s, ROW_S_A_VALUE * rows * self._values)))
+        change_bytes, gradient_bytes, state_bytes, total_bytes = map(round, self.payload_bytes)
         return VisitPlan(
             laps=laps,
             change_bytes=change_bytes,
@@ -112,12 +140,36 @@ class VisitCosts:
             state_bytes=state_bytes,
             visit_bytes=self.pass_bytes + self.handover_bytes,
             closing_bytes=closing_bytes,
-            visit_s=visit_s,
-            gradient_s=work_s + min(spare_s / 4, max(1.0, visit_s / 2)),
+            visit_s=visit_s * self.delay(visit_s),
+            gradient_s=gradient_s,
             duration_s=duration_s,
-            rows=request.split.visit_rows or max(USUAL_ROWS, self._values // VALUES_A_ROW),
+            rows=rows,
             settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
+            absence_s=UNSET if request.grace_s else ABSENCE_SHARE * duration_s,
+            standby_bytes=total_bytes if self.is_standing else UNSET,
         )
+
+    @property
+    def _visiting_bytes(self) -> float:
+        """What a visit costs the fleet if its members own the lots, beside changes and gradients."""
+        return self._billed(self.payload_bytes.state) + min(HANDSHAKES_A_CELL, self.owners) * self.costs.handshake_bytes
+
+    @property
+    def _standing_bytes(self) -> float:
+        """The same with standing owners: the standbys' copies, the dials, and what each new owner must fetch."""
+        (change, _, state, total), costs = self.payload_bytes, self.costs
+        dials_bytes = (
+            2 * (costs.members + 4) * self.owners * costs.handshake_bytes
+        )  # the caller and the next one dial too
+        owning_bytes = self._billed(total + (math.isqrt(costs.members) + 1) * change) + dials_bytes / 2
+        term = max(1.0, SEATS_SHARE * self.allowance_bytes * self.owners / owning_bytes)  # in visits
+        first_visits = min(1.0, costs.cells / term)
+        joining_bytes = 2 * self._billed(state / term + first_visits * VIEW_CHANGES * change)
+        dialled_share = 1 if costs.sites > KEPT_CONNECTIONS else first_visits
+        return self._billed(total + change) + dialled_share * dials_bytes + joining_bytes
+
+    def _for_a_member(self, cell_bytes: float) -> int:
+        return round(cell_bytes * self.costs.cells / self.costs.sites)
 
     def _billed(self, payload_bytes: float) -> int:
         return self.costs.bulk_bytes(payload_bytes, self.costs.batch_bytes)

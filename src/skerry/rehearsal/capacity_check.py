@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.plan import AlignSchedule, Plan
-from skerry.planning.align import CALM_SHARE, work_s
+from skerry.planning.align import CALM_SHARE, LEAST_TRAINING_SHARE, WHOLE_MERGE_SHARE, work_s
 from skerry.planning.forecast import forecast
-from skerry.planning.options import LEAST_TRAINING_SHARE, MERGE_SHARE, WHOLE_MERGE_SHARE
+from skerry.planning.options import MERGE_SHARE
 from skerry.planning.visits import CODING_S_A_VALUE
 from skerry.rehearsal.survey import Survey, survey
 

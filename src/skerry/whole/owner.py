@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.formats.whole import StepSettings
 from skerry.tensors.addends import Values
-from skerry.whole import gradients
+from skerry.whole import gradients, totals
 from skerry.whole.blocks import Block, spread
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
@@ -31,7 +31,7 @@ def step(state: State, messages: Mapping[int, bytes], steering: Steering) -> Ste
     """With whatever has come from members that have a share, in any order. If nothing has, the block stands still."""
     total, stepped = total_of(state.block, state.settings.step, messages, steering.shares)
     if total is not None:
-        apply(state, total, steering.pace)
+        apply(state, totals.read(state.block, totals.write(state.block, total, state.settings.coding)), steering.pace)
     return stepped
 
 

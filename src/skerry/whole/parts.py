@@ -9,11 +9,12 @@ from typing import TypeVar
 import msgspec
 
 from skerry.formats.whole import WholeSettings
-from skerry.whole import owner
+from skerry.whole import owner, totals
 from skerry.whole.blocks import Block
 from skerry.whole.cutting import runs
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
+from skerry.whole.steps import Pace
 from skerry.whole.wire import CHECKSUM_BYTES, Damaged, checksum
 
 T = TypeVar("T")
@@ -43,16 +44,23 @@ class Part:
         pairs = zip(self.blocks, self.split(message), strict=True)
         return [State.read(block, self.settings, each) for block, each in pairs]
 
-    def step(self, state: bytes, gradients: Mapping[int, bytes], steering: Steering) -> bytes:
-        """A block that stands still is not rounded again."""
-        sent, written = dict[int, list[bytes]](), self.split(state)
+    def total(self, gradients: Mapping[int, bytes], steering: Steering) -> bytes:
+        sent, written = dict[int, list[bytes]](), list[bytes]()
         for member, message in gradients.items():
             with suppress(Damaged):
                 sent[member] = self.split(message)
-        for place, each in enumerate(self.states(state)):
-            steps = each.rule.steps
-            owner.step(each, {member: messages[place] for member, messages in sent.items()}, steering)
-            if each.rule.steps > steps:
+        for place, block in enumerate(self.blocks):
+            messages = {member: each[place] for member, each in sent.items()}
+            total, _ = owner.total_of(block, self.settings.step, messages, steering.shares)
+            written.append(b"" if total is None else totals.write(block, total, self.settings.coding))
+        return wrapped(b"total %d" % self.number, (steering.pace, joined(written)))
+
+    def step(self, state: bytes, total: bytes) -> bytes:
+        """A block that stands still is not rounded again."""
+        (pace, sums), written = unwrapped(b"total %d" % self.number, total, tuple[Pace, bytes]), self.split(state)
+        for place, (block, message) in enumerate(zip(self.blocks, self.split(sums), strict=True)):
+            if message:
+                owner.apply(each := State.read(block, self.settings, written[place]), totals.read(block, message), pace)
                 written[place] = each.write()
         return joined(written)
 

@@ -1,4 +1,4 @@
-"""A block's weights and its optimizer. One copy goes from owner to owner with every pass, so it is rounded too.
+"""A block's weights and its optimizer. They are rounded after every step, so that they are cheap to hand on.
 
 Weights are rounded about as coarsely as the last step was long, so they grow more precise as the rate falls.
 """
@@ -43,7 +43,7 @@ class State:
                 arrays += _sizes_as_arrays(values, rule.steps)
             elif block.kind == "matrix":
                 grid = spacing_for(coding.momentum_bits) / block.fineness
-                arrays += Rounded.of(_cube_root(values), grid, by_row=False).arrays
+                arrays += Rounded.of(cube_root(values), grid, by_row=False).arrays
             else:
                 arrays += Rounded.of(values, spacing_for(coding.momentum_bits) / block.fineness, by_row=True).arrays
         return wire.pack(self._label, *arrays)
@@ -67,7 +67,7 @@ class State:
                 rule.state[name] = _read_sizes(part, like.size).reshape(like.shape)
             else:
                 values = Rounded.read(part, (len(like), like.shape[1])).values()
-                rule.state[name] = _cube(values) if block.kind == "matrix" else values
+                rule.state[name] = cube(values) if block.kind == "matrix" else values
         return state
 
     @property
@@ -75,10 +75,10 @@ class State:
         return b"state %d %s" % (self.block.number, " ".join(self.rule.state).encode())
 
 
-def _cube_root(matrix: Values) -> Values:
+def cube_root(matrix: Values) -> Values:
     """Of its singular values. Rounding adds even noise, which would drown the weak directions that Muon enlarges."""
     if matrix.shape[0] > matrix.shape[1]:
-        return np.ascontiguousarray(_cube_root(matrix.T).T)
+        return np.ascontiguousarray(cube_root(matrix.T).T)
     size = spread(matrix) + TINY
     unit = matrix / np.float32(size)
     energies, turn = np.linalg.eigh(unit @ unit.T)
@@ -86,7 +86,7 @@ def _cube_root(matrix: Values) -> Values:
     return np.asarray(turn * gains @ turn.T @ unit, np.float32)
 
 
-def _cube(root: Values) -> Values:
+def cube(root: Values) -> Values:
     with np.errstate(all="ignore"):
         return require_sound(root @ (root.T @ root) if root.shape[0] > root.shape[1] else root @ root.T @ root)
 

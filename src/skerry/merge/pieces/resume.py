@@ -10,7 +10,7 @@ from contextlib import suppress
 import msgpack
 from blake3 import blake3
 
-from skerry.formats.messages import Beginning
+from skerry.formats.align_messages import Beginning
 
 _BIN_HEADER_BYTES = {0xC4: 2, 0xC5: 3, 0xC6: 5}  # by MessagePack's first byte
 
@@ -37,7 +37,7 @@ def complete(answer: Mapping[int, bytes], beginnings: Mapping[int, bytes]) -> di
 
 
 def read_cut(payload: bytes) -> dict[int, bytes]:
-    """The pieces in the start of an encoded `Pieces`. The last may be cut short."""
+    """The pieces in the start of an encoded `Pieces` or `Fetched`. The last may be cut short."""
     answer: dict[int, bytes] = {}
     reader = msgpack.Unpacker()
     reader.feed(payload)

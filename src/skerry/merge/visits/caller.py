@@ -6,22 +6,29 @@ A majority must promise itself to it, so two callers seldom both begin a visit. 
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from statistics import median
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Sites
-from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Lot, Presence, RollCall, Roster, Wanted
+from skerry.formats.visit_messages import Baton, Course, Fetch, Presence, RollCall, Roster, Wanted
+from skerry.formats.visits import cell_of
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
-from skerry.merge.visits.dealing import best_view, deal, means, owning_bytes, unusable_bytes
-from skerry.merge.visits.states import last_owners
-from skerry.merge.visits.visit import Setting
+from skerry.merge.visits.dealing import best_view, unusable_bytes
+from skerry.merge.visits.seating import Dealer, with_missed_calls
+from skerry.merge.visits.setting import Setting
+from skerry.net.transport import Unreachable
 from skerry.waiting import Background, now
 
+T = TypeVar("T")
+MOST_OWNERS = 0.6  # the share whose answers are waited for
+AWAY_VISITS = 0.5
 READY_SHARE = 0.75  # of the members that expect to give gradients
 LONGEST_WAIT_S = 180.0  # for the others, once some are ready: enough for machines to come back
 SLOW_RATE = 0.5  # of the usual one. Lost packets alone can leave a sound member at 0.55
@@ -35,6 +42,8 @@ async def call(
     """None if the cell has no majority, as far as this site can tell, or if all of its trainers are yet to come."""
     baton = await _after_own_steps(setting, tasks, baton)
     context, calls, began = setting.context, setting.calls, now()
+    context.emit("visit_calling", number=baton.number)
+    calling_owners = tasks.spawn(_call_owners(setting, tasks, baton))
     quorum, waits = majority(len(context.members)), context.backoff(1 / 8, growth=1.5)
     while True:
         asked = (context.peers.try_ask(s, RollCall(baton.number), Presence, calls.purpose) for s in context.members)
@@ -54,15 +63,57 @@ async def call(
         if is_starting and (not expected or now() - began > context.patience_s):
             return None
         is_ready = ready >= READY_SHARE * expected or now() - began > LONGEST_WAIT_S or is_ordered()
-        if len(present) >= quorum and is_ready:
+        if len(present) < quorum or not is_ready:
+            await waits.sleep()
+        elif not (await asyncio.wait([calling_owners], timeout=calls.prompt_s))[1]:
             break
-        await waits.sleep()
+        else:  # the members' promises would run out meanwhile, so they are asked again
+            await asyncio.wait([calling_owners])
+    owners = calling_owners.result()
     course = _timed(setting, rules.delayed(baton.course, now() - began), clock)
     baton = replace(baton, course=rules.ordered(course) if is_ordered() else course)
-    roster = await _roster(setting, baton, present)
+    roster = await _roster(setting, baton, present, owners)
+    seated = [site for lot in roster.lots for site in lot.owners]
+    for site in dict.fromkeys([*seated, *owners] if seated else ()):
+        if site not in roster.line:
+            tasks.spawn(_insist(setting, site, roster, object, baton.course.visit_s * (site in seated)))
     telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
     await calls.most(dict.fromkeys(telling, 1), 0.5)
     return ()
+
+
+async def _call_owners(setting: Setting, tasks: Background, baton: Baton) -> dict[int, Presence]:
+    """Those of other cells. If both sites of a lot have just left, one is given some time to come back."""
+    context, missed, began = setting.context, dict(baton.missed_calls), now()
+    seats = [[site for site in owners if site not in context.members] for owners in baton.seats]
+    if baton.course.closings or not any(seats):
+        return {}
+    away_s, request = AWAY_VISITS * baton.course.visit_s, RollCall(baton.number)
+    asking = {
+        site: tasks.spawn(_insist(setting, site, request, Presence, away_s * (site not in missed)))
+        for site in sorted({site for owners in seats for site in owners})
+    }
+    weights = {task: 0.01 if site in missed else 1 for site, task in asking.items()}
+    await setting.calls.most(weights, MOST_OWNERS, may_hurry=False)
+    for owners in baton.seats:
+        if not any(site in context.members or asking[site].done() for site in owners) and {*owners} - {*missed}:
+            timeout_s = max(0.0, began + away_s - now())
+            await asyncio.wait(
+                [asking[site] for site in owners], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
+    answers = {site: task.result() for site, task in asking.items() if not (task.cancel() or task.cancelled())}
+    return {site: each for site, each in answers.items() if each and each.is_promised}
+
+
+async def _insist(setting: Setting, site: int, request: RollCall | Roster, kind: type[T], for_s: float) -> T | None:
+    """Asks again while the site cannot be reached, for so long."""
+    until_s, pauses = now() + for_s, setting.context.backoff(1 / 4, growth=1.3)
+    while True:
+        with suppress(Unreachable):
+            return await setting.context.peers.ask(site, request, kind, setting.calls.purpose)
+        if now() + (pause_s := pauses.delay_s()) > until_s:
+            return None
+        await asyncio.sleep(pause_s)
 
 
 def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
@@ -74,24 +125,27 @@ def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
 
 async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) -> Baton:
     """If no other cell works, the baton is back before this cell's last steps, which a new roster would cancel."""
-    parts, began = defaultdict[Holder, list[int]](list), now()
-    for part, owner in last_owners(baton).items():
-        if owner.site in setting.context.members:
-            parts[owner].append(part)
-    if not parts:
+    parts, began, cells = defaultdict[int, list[int]](list), now(), len(baton.course.affords)
+    number = max((each[0].number for each in baton.holders if each), default=0)
+    if not number or cell_of(number, cells) != cell_of(baton.number, cells):
         return baton
-    asked = ((each.site, Fetch(Wanted.STEPPED, each.number, 0, tuple(parts[each]), awaits_step=True)) for each in parts)
+    for part, holders in enumerate(baton.holders):
+        if holders and holders[0].number == number:
+            parts[holders[0].site].append(part)
+    asked = ((site, Fetch(Wanted.STEPPED, number, 0, tuple(parts[site]), awaits_step=True)) for site in parts)
     asking = [tasks.spawn(setting.calls.fetch(*each)) for each in asked]
     for task in (await asyncio.wait(asking, timeout=rules.LONGEST * baton.course.visit_s))[1]:
         task.cancel()
     return replace(baton, course=rules.delayed(baton.course, now() - began))
 
 
-async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence]) -> Roster:
+async def _roster(
+    setting: Setting, baton: Baton, present: Mapping[int, Presence], owners: Mapping[int, Presence]
+) -> Roster:
+    """`present` has the members' answers, and `owners` those of sites in other cells."""
     context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
     able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
-    planned_bytes_s = median(context.plan.sites[site].up_bytes_s for site in context.members)
-    slow = _slow(able, planned_bytes_s if baton.course.trouble == rules.LATE else 0)  # else their bytes are needed more
+    slow = _slow(able, median(context.plan.sites[site].up_bytes_s for site in context.members))
     carriers = {site: each for site, each in able.items() if site not in slow}
     line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
@@ -111,9 +165,15 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
     senders = [site for site, size in sizes.items() if size]
-    lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
-    if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
-        course, lots = rules.skipped(course, cell, course.trouble), []
+    fit = {site: each.spare_bytes for site, each in owners.items() if not (each.is_slow or each.cannot_own)}
+    spared = awaited if 2 * len(awaited) < len(spares) else ()  # all would go at their pace
+    fit |= {site: spares[site] for site in line if site in spares and site not in spared}
+    seated, lots = with_missed_calls(replace(baton, course=course), fit), []
+    if laps >= 1 and senders:
+        dealer = Dealer(plan, context.plan.sites, context.topology, setting.sizes)
+        lots = dealer.lots(seated, cell, fit, rotated(senders, baton.number), unfit={*present, *owners} - {*fit})
+    if not lots:
+        course = rules.skipped(course, cell, course.trouble)
     if rules.is_over(plan, course):
         return _last_roster(replace(baton, course=course), context.me, line, present, slow)
     if not lots:
@@ -121,10 +181,12 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     after = rules.begun(plan, course, cell)
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share)
-    lineages = ({site: each.lineages[part] for site, each in carriers.items()} for part in range(len(setting.sizes)))
+    richest = sorted(carriers, key=lambda site: -carriers[site].spare_bytes)
+    lineages = ({site: carriers[site].lineages[part] for site in richest} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
     slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
-    baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
+    slow, seats = slow if set(senders) - set(slow) else [], tuple(lot.owners for lot in lots if plan.is_standing)
+    baton = replace(seated, course=after, steering=steering, seats=seats)
     shortened = tuple((site, size) for site, size in sizes.items() if 0 < size < 1)
     roster = Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views, sizes=shortened)
     return replace(roster, awaited=tuple(site for site in awaited if site in senders))
@@ -165,10 +227,3 @@ def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
     slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < SLOW_RATE * usual]
     unable = [site for site, each in able.items() if each.cannot_own]  # those that waited for one may seem slow too
     return next((some for some in (sorted({*slow, *unable}), unable) if 2 * len(some) < len(able)), [])
-
-
-def _lots(setting: Setting, means: Mapping[int, float], senders: list[int]) -> list[Lot]:
-    """A slow link carries less."""
-    rates = {site: setting.context.plan.sites[site].up_bytes_s for site in means}
-    shares = {site: each * min(1.0, rates[site] / median(rates.values())) for site, each in means.items()}
-    return deal(setting.plan, setting.sizes, shares, senders)

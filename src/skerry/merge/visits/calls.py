@@ -8,7 +8,8 @@ if it does not answer as promptly as others do. A wrong guess costs some bytes, 
 import asyncio
 import math
 from collections import Counter, deque
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import filterfalse
 from typing import Any
@@ -19,11 +20,12 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer, Wanted
+from skerry.merge.pieces import resume
 from skerry.merge.visits.course import LATE
 from skerry.merge.visits.gauge import Gauge
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Unreachable
-from skerry.waiting import Background, Backoff, Signal, now, race, until
+from skerry.waiting import Background, Backoff, Signal, change, now, race, until
 
 Payloads = tuple[bytes, ...]
 
@@ -54,7 +56,6 @@ class Calls:
     def begin(self, course: Course) -> None:
         """A visit. When time is short, a pass is worth more than its last few members."""
         self._visit_s, self._leisure = course.visit_s, HURRIED_SHARE if course.trouble == LATE else 1.0
-        self.gauge.begin_visit()
 
     @property
     def purpose(self) -> Purpose:
@@ -77,28 +78,30 @@ class Calls:
         return self._leisure * self.prompt_s
 
     async def fetch(
-        self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0, *, redo_bytes: float = 0
-    ) -> Payloads | None:
-        """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages.
+        self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0,
+        *, away_s: float = 0, is_due: asyncio.Event | None = None, begun: dict[int, bytes] | None = None,
+    ) -> Payloads | None:  # fmt: skip
+        """None if the peer will have none, has been gone for `away_s`, or is stuck with bulk.
 
-        If going on without the peer would take `redo_bytes` more, it may be away for as long as those take.
+        The site waits out its own outages, and greets the peer only once the answer `is_due`. What has arrived of an
+        answer that was cut off is left in `begun`. No peer sends that again, if its own answer starts the same way.
         """
-        away_s = max(0.0, redo_bytes / self._context.plan.sites[peer].up_bytes_s - self.prompt_s)
+        away_s = max(0.0, away_s - self.prompt_s)
         if self._is_gone(peer) and now() >= self._gone_at[peer] + away_s:
             return None
-        found: list[Payloads | None] = []
-
-        async def ask() -> None:
-            found.append(await self._ask(peer, request, int(size_bytes)))
-
         self._asking[peer] += 1
+        asking = asyncio.create_task(self._ask(peer, request, int(size_bytes), {} if begun is None else begun))
         try:
             limits = [self._until_stuck()] if size_bytes else []
-            limits += [] if peer == self._context.me else [self._until_given_up(peer, away_s)]
-            await race(ask(), *limits)
+            limits += (
+                [self._until_given_up(peer, away_s, is_due)] if peer != self._context.me and away_s < math.inf else []
+            )
+            await race(asyncio.wait([asking]), *limits)
         finally:
             self._asking[peer] -= 1
-        return found[0] if found else None
+            asking.cancel()
+        await asyncio.wait([asking])  # which keeps what has arrived
+        return None if asking.cancelled() else asking.result()
 
     def awaited(self) -> list[int]:
         return sorted(+self._asking)
@@ -106,6 +109,14 @@ class Calls:
     def is_there(self, peer: int) -> bool:
         """By the site's last call to it."""
         return self._gone_at.get(peer, -math.inf) <= self._peers.heard_at(peer, -math.inf)
+
+    async def until_any_is_back(self, peers: Collection[int], timeout_s: float) -> None:
+        until_s = now() + timeout_s
+        while now() < until_s and not any(map(self.is_there, peers)):
+            for peer in peers:
+                self._greet(peer)
+            await change(self._greeted, deadline=min(until_s, now() + self.prompt_s))
+            await asyncio.sleep(0 if any(map(self.is_there, peers)) else self._link.round_trip_s)
 
     async def reaches_quorum(self) -> bool:
         """Members that were down are given a moment to show that they are back."""
@@ -123,30 +134,50 @@ class Calls:
             await asyncio.sleep(self.prompt_s)
         return found
 
-    async def most(self, tasks: Mapping[asyncio.Task[Any], float], share: float, *, may_hurry: bool = True) -> None:
-        """Like `until_done`, but it then waits a little for the others."""
+    async def most(
+        self,
+        tasks: Mapping[asyncio.Task[Any], float],
+        share: float,
+        *,
+        may_hurry: bool = True,
+        grace: float = GRACE_SHARE,
+    ) -> None:
+        """Like `until_done`, but it then waits for the others: for the share `grace` of the time so far."""
         began = now()
         if pending := await until_done(tasks, share):
             took_s = now() - max(began, self.back_at)
             leisure = self._leisure if may_hurry else 1.0
-            await asyncio.wait(pending, timeout=leisure * max(self.prompt_s, GRACE_SHARE * took_s))
+            await asyncio.wait(pending, timeout=leisure * max(self.prompt_s, grace * took_s))
 
-    async def _ask(self, peer: int, request: Fetch | Offer | Copy, size_bytes: int) -> Payloads | None:
+    async def _ask(
+        self, peer: int, request: Fetch | Offer | Copy, size_bytes: int, begun: dict[int, bytes]
+    ) -> Payloads | None:
         began, failures = now(), 0
         while failures < MOST_FAILURES:
-            hold_s, asked_at = max(HOLD_PATIENCES * self._context.patience_s, now() - began), now()
+            hold_s, asked_at, arrived = (
+                max(HOLD_PATIENCES * self._context.patience_s, now() - began),
+                now(),
+                bytearray(),
+            )
+            if isinstance(request, Fetch):
+                request = replace(request, begun={place: resume.describe(each) for place, each in begun.items()})
+            answer = None
             try:
-                answer = await self._peers.ask(
-                    peer, replace(request, hold_s=hold_s), Fetched, self.purpose, hold_s=hold_s, expect_bytes=size_bytes
-                )
-            except Unreachable:
-                failures += await self._online_since(now()) < asked_at
-            else:
-                if answer.payloads and isinstance(request, Fetch) and request.wanted is Wanted.UPDATES:
+                with suppress(Unreachable):
+                    answer = await self._peers.ask(
+                        peer, replace(request, hold_s=hold_s), Fetched, self.purpose,
+                        hold_s=hold_s, expect_bytes=size_bytes, arrived=arrived,
+                    )  # fmt: skip
+            finally:
+                if answer is None:
+                    begun |= resume.complete(resume.read_cut(bytes(arrived)), begun)
+            if answer is None:
+                failures += not arrived and await self._online_since(now()) < asked_at
+            elif not answer.is_coming:
+                if answer.pieces and isinstance(request, Fetch) and request.wanted is Wanted.UPDATES:
                     took_s = max(now() - asked_at - answer.held_s - self._link.round_trip_s, 0.001)
-                    self.gauge.note(sum(map(len, answer.payloads)), now() - took_s, now())
-                if not answer.is_coming:
-                    return answer.payloads
+                    self.gauge.note(sum(map(len, answer.pieces.values())), now() - took_s, now())
+                return replace(answer, pieces=answer.pieces and resume.complete(answer.pieces, begun)).payloads
         self._gone_at[peer] = now()
         return None
 
@@ -161,7 +192,9 @@ class Calls:
             await asyncio.sleep(left_s)
             await self._online_since(now())
 
-    async def _until_given_up(self, peer: int, away_s: float) -> None:
+    async def _until_given_up(self, peer: int, away_s: float, is_due: asyncio.Event | None) -> None:
+        if is_due:
+            await is_due.wait()
         while True:
             await self._until_gone(peer)
             gone_at = self._gone_at[peer]
@@ -204,7 +237,7 @@ class Calls:
         return self._greeting[peer]
 
     async def _online_since(self, moment: float) -> float:
-        """Waits until a member has been heard after that moment, and returns when the site's last outage ended."""
+        """Waits until a peer has been heard after that moment, and returns when the site's last outage ended."""
         if self._checking is None or self._checking.done():
             if self._has_heard_since(moment):
                 return self.back_at
@@ -212,7 +245,7 @@ class Calls:
         return await asyncio.shield(self._checking)
 
     def _has_heard_since(self, moment: float) -> bool:
-        return any(self._peers.heard_at(site, moment) > moment for site in self._context.members)
+        return any(self._peers.heard_at(site, moment) > moment for site in (*self._context.members, *+self._asking))
 
     async def _check(self) -> float:
         context, peers, began = self._context, self._peers, now()
@@ -241,4 +274,4 @@ async def until_done(tasks: Mapping[asyncio.Task[Any], float], share: float) -> 
 async def held(task: asyncio.Future[Payloads | None], hold_s: float) -> Fetched:
     """The answer to a peer that wants what the task makes."""
     await asyncio.wait([task], timeout=hold_s)
-    return Fetched(task.result() if task.done() and not task.cancelled() else None, is_coming=not task.done())
+    return Fetched.of(None if task.cancelled() else task.result()) if task.done() else Fetched(is_coming=True)

@@ -20,7 +20,8 @@ from skerry.merge.chunks import Chunks
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.ring import Ring
-from skerry.merge.visits.visit import Setting, Visit
+from skerry.merge.visits.setting import Setting
+from skerry.merge.visits.visit import Visit
 from skerry.waiting import Background
 
 AWAY_VISITS = 4  # about as long as making a correction takes
@@ -49,8 +50,9 @@ class Writer:
         """It states the passes and the sites that are in its very weights."""
         setting, context, course = self._setting, self._setting.context, roster.baton.course
         parts = range(len(setting.sizes))
-        if not self.is_able or len(states := await setting.states_of(roster, parts, must=True)) < len(parts):
+        if not self.is_able or len(states := await setting.catch_up(roster.baton, parts, must=True)) < len(parts):
             return None
+        context.emit("result_gathered", number=roster.baton.number)
         try:
             chunks = await setting.desk.correction([states[part].message for part in parts])
         except ValueError:
@@ -58,6 +60,7 @@ class Writer:
             return None
         if chunks is None or (name := await self._put(chunks)) is None:
             return None
+        context.emit("result_written", number=roster.baton.number)
         steps = sum(setting.share([part]) * states[part].steps for part in parts)
         return Candidate(
             name,

@@ -16,6 +16,7 @@ from skerry.formats.visits import VisitPlan
 LATE = "passes took longer than planned, so fewer were made, to end in time"
 DARK, NO_TRAINERS = "a cell was dark", "no trainer took part in a cell's passes"
 LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were lost"
+CHURN = "sites kept leaving, which took time and bytes, so fewer passes were made"
 NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
 WHOLE_SHARE = 0.9  # with fewer, aligning was cut short, so lost steps are made up even if the run is then late
@@ -25,6 +26,7 @@ CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
 LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
 MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
+FILLED_SHARE, MOST_SPARE = 0.9, 0.4  # of the visits' time and of a visit, that waits for late members may take
 ENDING_SLACK = 1.25
 STEEPEST = 12.0  # after a setback, the schedule runs at most this many times as fast
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
@@ -53,7 +55,7 @@ def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
 def darkened(course: Course, cell: int, took_s: float) -> Course:
     """The cell has not taken its visit. Finding that out again costs time in every lap, so that counts."""
     course = delayed(course, took_s) if cell in course.dark else replace(course, dark=(*course.dark, cell))
-    return skipped(course, cell)
+    return skipped(replace(course, skips=course.skips + 1), cell)
 
 
 def idled(course: Course) -> Course:
@@ -82,6 +84,17 @@ def timed(plan: VisitPlan, course: Course, since_s: float, merge_s: float, forec
 def ending_s(plan: VisitPlan, course: Course, forecast_s: float) -> float:
     """For the result and the seal: at least what the average took."""
     return ENDING_SLACK * max(forecast_s * course.visit_s / plan.visit_s, forecast_s, course.average_s)
+
+
+def is_churning(course: Course) -> bool:
+    return course.departures > max(LEAST_DEPARTURES, DEPARTURES_SHARE * course.tries)
+
+
+def spare_s(plan: VisitPlan, course: Course) -> float:
+    """For which a step waits for members that an outage has delayed. Their bytes are spent whether it does or not."""
+    left_s = FILLED_SHARE * (plan.duration_s - course.yielded_s) - course.elapsed_s - course.held_s
+    each_s = left_s / max(1, visits_left(plan, course)) - course.visit_s
+    return min(max(0.0, each_s), MOST_SPARE * course.visit_s) if is_churning(course) else 0.0
 
 
 def is_over(plan: VisitPlan, course: Course) -> bool:
@@ -133,12 +146,17 @@ def delayed(course: Course, took_s: float) -> Course:
 
 
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
+    """A dark cell is blamed only if its visits are much of what is missing."""
     planned = plan.laps * len(course.affords)
     if course.trouble == NO_RESULT:
         return NO_RESULT
     if course.is_ordered or course.passes >= WHOLE_SHARE * planned:
         return ORDERED if course.is_ordered else None
-    return LOST_STEPS if course.tries - course.passes > planned - course.tries else course.trouble or SHORT_OF_BYTES
+    if course.tries - course.passes > planned - course.tries:
+        return LOST_STEPS
+    if course.trouble == NO_TRAINERS or (course.trouble == DARK and 2 * course.skips >= planned - course.passes):
+        return course.trouble
+    return CHURN if is_churning(course) else LATE if course.trouble == LATE else SHORT_OF_BYTES
 
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
@@ -147,8 +165,7 @@ def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     lost = (course.tries - course.passes) * (course.passes < WHOLE_SHARE * course.tries)
     wasted = 2 * lost  # a lost step's own visit, and the wait for its holder in the next
     made_up = min(left_s / course.visit_s + wasted, WHOLE_SHARE * planned - course.passes)
-    is_churning = course.departures > max(LEAST_DEPARTURES, DEPARTURES_SHARE * course.tries)
-    least = max(LEAST_SHARE * planned - course.tries, is_churning * CHURNS_SHARE * planned - course.passes)
+    least = max(LEAST_SHARE * planned - course.tries, is_churning(course) * CHURNS_SHARE * planned - course.passes)
     in_time = max(left_s / course.visit_s, made_up, least)
     return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 

@@ -6,7 +6,7 @@ from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Course, Fetch, Fetched, Wanted
 from skerry.merge.visits import absences
 from skerry.merge.visits.ring import Ring
-from skerry.merge.visits.visit import Setting
+from skerry.merge.visits.setting import Setting
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
 ASKING_GROWTH, ASKING_PATIENCES = 1.4, 3
@@ -37,7 +37,7 @@ class Hold:
 
     async def _confirms(self, site: int, request: Fetch) -> bool:
         peers, purpose = self._context.peers, self._calls.purpose
-        return await peers.try_ask(site, request, Fetched, purpose, hold_s=request.hold_s) == Fetched(())
+        return await peers.try_ask(site, request, Fetched, purpose, hold_s=request.hold_s) == Fetched.of(())
 
     async def _wait(self, course: Course) -> Course:
         """It ends early at a later visit."""

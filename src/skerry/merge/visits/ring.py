@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Baton, Course, Offer, Probe, Seen
+from skerry.formats.visits import cell_of
 from skerry.merge.holding import NO_MAJORITY
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
-from skerry.merge.visits.visit import Setting
+from skerry.merge.visits.setting import Setting
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
 SERIES = "visit-baton"
@@ -41,7 +42,7 @@ class Ring:
         self._glances: dict[int, asyncio.Task[tuple[int, Seen] | None]] = {}  # at dark cells
 
     def cell_of(self, number: int) -> int:
-        return (number - 1) % len(self._cells)
+        return cell_of(number, len(self._cells))
 
     async def open(self) -> None:
         for stored in (await self._store.get(SERIES, [0])).values():

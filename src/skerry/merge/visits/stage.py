@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.fleet.cells import rotated
 from skerry.formats.align import AlignStatus, Candidate, marked
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import (
@@ -38,25 +39,34 @@ from skerry.merge.chunks import Chunks
 from skerry.merge.desk import Desk, Told
 from skerry.merge.holding import PACED, Holding
 from skerry.merge.keeping.sender import billed_bytes
+from skerry.merge.pieces import resume
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import absences, caller, states, views
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing, Writer, take_copy
 from skerry.merge.visits.hold import Hold
+from skerry.merge.visits.owners import Owners
 from skerry.merge.visits.ring import Ring
-from skerry.merge.visits.visit import Setting, Visit
+from skerry.merge.visits.setting import Setting
+from skerry.merge.visits.visit import Visit
+from skerry.net.health import Pace
 from skerry.waiting import Background, Signal, now, until
 
 CALLING_ROUND_TRIPS = 1  # for the offer and the roster to travel, which nobody can time
 LONGEST_LOOK_S = 60.0
 BULK = {
     Wanted.STATES: Purpose.HANDOVER,
+    Wanted.STEP: Purpose.HANDOVER,
     Wanted.STATE_OF_VIEW: Purpose.HANDOVER,
     Wanted.VIEWS: Purpose.PASSES,
     Wanted.NEWS: Purpose.PASSES,
     Wanted.UPDATES: Purpose.PASSES,
     Wanted.GRADIENTS: Purpose.PASSES,
+}
+OF_A_VISIT = {  # requests that only a site with the visit's roster can answer
+    *(Wanted.UPDATES, Wanted.GRADIENTS, Wanted.STEPPING, Wanted.STEP),
+    *(Wanted.PASSED, Wanted.MADE, Wanted.KEPT, Wanted.SAFE),
 }
 
 
@@ -89,10 +99,11 @@ class Visits:
         self._calls = calls = Calls(context, self._tasks)
         self._views = views.Views(context, store, desk, calls)
         self._setting = Setting(
-            context, plan, desk, calls, states.States(store, calls), self._views, around.holding, []
+            context, plan, desk, calls, states.States(store, desk, calls), self._views, around.holding, [], self._tasks
         )
         self.ring = Ring(self._setting, store, self._tasks, around.trade_end)
         self._writer = Writer(self._setting, store, chunks, self.ring)
+        self._owners = Owners(self._setting, self._tasks)
         self._hold = Hold(self._setting, self.ring, self._tasks)
         self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
@@ -106,7 +117,7 @@ class Visits:
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = self._has_lagged = False  # in the visit before the last, and in any
-        self._was_paced = set[int]()  # `Visit.paced` of the visit before the last
+        self._number = 0  # of its last roster, as a member or as an owner
         self._moved_at = math.inf  # when it was ready, or its last roll call or visit began
         self._apart: set[int] = set()  # members that are down for this site, and have answered another's roll call
         self._retreats = 0  # that it has logged
@@ -121,6 +132,8 @@ class Visits:
         saving = self._setting.states.keep_saving(), self._views.keep_saving(), self.ring.keep_saving()
         for chore in *saving, self.ring.watch(self._is_working), self._wake_when_able():
             self._tasks.spawn(chore)
+        if self.ring.baton.number and not self._visit:
+            self._visit_tasks.spawn(self._catch_up())
         self._changed.fire()
         await until(lambda: self._result, self._changed)
         assert self._result
@@ -163,7 +176,7 @@ class Visits:
         context, course, found = self._context, self.ring.baton.course, [self.ring.waiting]
         if (awaited := self._desk.awaited()) is not None:
             found.append(Waiting(awaited, context.names([context.me])))
-        if self._visit and (paced := (self._was_paced | self._visit.paced).intersection(self._visit.roster.awaited)):
+        if paced := self._owners.paced():
             found.append(Waiting(PACED, context.names(sorted(paced))))
         if rules.idle_laps(course) and not self._is_closing:
             what = "write the result of" if course.closings or course.is_ordered else "go on with"
@@ -204,19 +217,22 @@ class Visits:
                 return await held(self._copies[candidate], hold_s)
             case Fetch() if not is_over:
                 began, found = now(), await self._fetched(request)
-                size_bytes = int(billed_bytes(self._context.plan, sum(map(len, found.payloads or ()))))
-                purpose = _bulk_purpose(request) if found.payloads else None
-                size_bytes += int(self._visit.owed_bytes()) if self._visit and purpose is Purpose.PASSES else 0
-                is_affordable = not purpose or self._context.account.affords(size_bytes, purpose, bulk=True)
-                found = replace(found, held_s=now() - began) if purpose else found
-                return found if is_affordable and not (purpose and self._is_stalled(size_bytes)) else Fetched()
+                if not (found.pieces and (purpose := _bulk_purpose(request))):
+                    return found
+                pieces = resume.shorten(found.pieces, request.begun)
+                size_bytes = int(billed_bytes(self._context.plan, sum(map(len, pieces.values()))))
+                size_bytes += int(self._owners.owed_bytes) * (
+                    purpose is Purpose.PASSES or request.wanted is Wanted.STEP
+                )
+                if self._context.account.affords(size_bytes, purpose, bulk=True) and not self._is_stalled(size_bytes):
+                    return Fetched(pieces, held_s=now() - began)
             case _:  # so that it does not take this site's place
                 await self._around.trade_end(peer)
         return Fetched()
 
     def parcel_of(self, request: VisitRequest, answer: object) -> tuple[Purpose, bool]:
         """What the answer is charged to, and whether it is bulk."""
-        has_payloads = isinstance(answer, Fetched) and bool(answer.payloads)
+        has_payloads = isinstance(answer, Fetched) and bool(answer.pieces)
         purpose = _bulk_purpose(request) if isinstance(request, Fetch) and has_payloads else None
         return purpose or self._calls.purpose, purpose is not None
 
@@ -244,6 +260,14 @@ class Visits:
     def _is_calling(self) -> bool:
         return self._calling is not None and not self._calling[1].done()
 
+    async def _catch_up(self) -> None:
+        """After a restart."""
+        context, setting = self._context, self._setting
+        mates = [site for site in context.members if site != context.me]
+        for part in range(len(setting.sizes)):
+            there = rotated(list(filter(context.peers.is_up, mates)), context.me + part)
+            await self._views.catch_up([part], self._plan.change_bytes * setting.share([part]), there)
+
     async def _wake_when_able(self) -> None:
         """Runs until cancelled. After a long lack of trainers the baton rests for long, so one that is back says so."""
         ring, pauses = self.ring, self._context.backoff(1, growth=1.3)
@@ -258,27 +282,39 @@ class Visits:
     def _presence(self, peer: int, number: int) -> Presence:
         context, known = self._context, self.ring.baton.number
         promised, rival, until_s = self._promise
-        if known >= number or (promised == number and rival != peer and now() < until_s):
+        is_rivalled = peer in context.members and promised == number and rival != peer and now() < until_s
+        if known >= number or is_rivalled:
             return Presence(known)
         if (promised, rival) != (number, peer) or now() >= until_s:  # or rivals could keep each other waiting for ever
             self._promise = number, peer, now() + context.patience_s
         lineages = self._desk.lineages() if self._setting.sizes else None
         reading = self._desk.reading() if lineages else None
-        spare_bytes, lap_bytes = self._spare_bytes(), 0
-        if self._spared:
+        spare_bytes, is_apart = self._spare_bytes(), not context.reaches_quorum()
+        is_slow = context.peers.is_own_link_slow() or self._is_stalled(self._plan.visit_bytes)
+        cannot_own = bool(is_apart or self._store.failure or not lineages or self._owners.has_stalled(number))
+        cannot_own |= not self._calls.gauge.best_bytes_s and context.health.pace(context.me) is Pace.SLOW
+        presence = Presence(known, True, spare_bytes=spare_bytes, is_slow=is_slow, cannot_own=cannot_own)
+        if peer not in context.members:  # so its own visit may still be going on
+            return presence
+        if self._spared and number > self._spared[0]:
             lap_bytes = max(0, self._spared[1] - spare_bytes) * len(context.plan.cells) // (number - self._spared[0])
+            presence = replace(presence, lap_bytes=lap_bytes)
+        is_late = bool(self._visit and self._visit.is_late)
         self._was_awaited &= reading is None
-        is_coming = reading is None and self._around.is_trainer_coming()
-        is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
-        is_slow |= self._is_stalled(self._plan.visit_bytes)
-        self._has_lagged |= is_slow or bool(self._visit and self._visit.is_late)
-        is_apart = not context.reaches_quorum()
-        cannot_own = bool(is_apart or self._store.failure or (self._visit and self._visit.has_stalled))
-        presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
-        presence = replace(presence, can_write=self._writer.is_able, has_refused=self._writer.has_refused)
-        presence = replace(presence, has_failed=is_apart or self._has_failed(), cannot_own=cannot_own)
-        presence = replace(presence, has_lagged=self._has_lagged)
-        return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.gauge.best_bytes_s)
+        self._has_lagged |= is_slow or is_late
+        return replace(
+            presence,
+            lineages=tuple(lineages or ()),
+            reading=reading,
+            is_coming=reading is None and self._around.is_trainer_coming(),
+            was_awaited=self._was_awaited,
+            is_slow=is_slow or (self._was_late and is_late),
+            best_bytes_s=self._calls.gauge.best_bytes_s,
+            can_write=self._writer.is_able,
+            has_refused=self._writer.has_refused,
+            has_failed=is_apart or self._has_failed(),
+            has_lagged=self._has_lagged,
+        )
 
     async def _call(self, offer: Offer) -> Fetched:
         around = self._around
@@ -291,7 +327,7 @@ class Visits:
         number, calling = self._calling or (0, None)
         if calling is None or calling.done() or number < offer.baton.number:
             if offer.baton.number <= self.ring.baton.number:
-                return Fetched(())
+                return Fetched.of(())
             if calling:
                 calling.cancel()
             self._moved_at = now()
@@ -300,22 +336,28 @@ class Visits:
 
     def _begin(self, roster: Roster) -> None:
         context, baton = self._context, roster.baton
-        if baton.number < self.ring.baton.number or (self._visit and baton.number <= self._visit.number):
+        if baton.number < self.ring.baton.number or baton.number <= self._number:
             return
+        self._number = baton.number
         self.ring.hear(baton)
         self._calls.begin(baton.course)
+        self._owners.begin(roster)
+        self._changed.fire()
+        if context.me not in roster.line:
+            return
+        self._calls.gauge.begin_visit()
         if context.me not in marked(baton.course.missed) and not self._may_still_lag():
             context.excuses.withdraw(context.me)
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
-        self._was_paced = self._visit.paced if self._visit else set()
         self._was_awaited = not self._is_ready()
         if roster.caller != context.me:
             self._apart = {site for site in roster.line if not context.peers.is_up(site)}
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
-        self._visit = visit = Visit(self._setting, roster, tasks, has_failed=self._has_failed())
+        duties = self._owners.duties(baton.number, roster.caller)
+        self._visit = visit = Visit(self._setting, roster, tasks, duties, has_failed=self._has_failed())
         self._closing = Closing(self._setting, visit, self._writer, tasks) if baton.course.closings else None
         may_end = self._may_end or baton.course.closings > len(context.plan.cells)
         self._is_closing = bool(self._closing and may_end and (roster.writers or not baton.course.passes))
@@ -343,7 +385,7 @@ class Visits:
             if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None:
                 break
         else:
-            holders = states.with_holders(baton, len(roster.views), await visit.steps())
+            holders = states.with_holders(baton, len(roster.views), await visit.holders())
             took_s = now() - began + CALLING_ROUND_TRIPS * context.plan.link.round_trip_s
             before, steps = map(self._mean_steps, (baton.holders, holders))
             course = rules.idled(baton.course)
@@ -367,33 +409,39 @@ class Visits:
         return is_new and not course.closings
 
     async def _fetched(self, request: Fetch) -> Fetched:
-        visit = self._visit if self._visit and self._visit.number == request.number else None
-        if request.awaits_step and visit and await visit.is_stepping(request.which, request.hold_s):
+        if request.wanted in OF_A_VISIT and request.number > self._number:
+            began, (promised, _, until_s) = now(), self._promise
+            is_promised = promised == request.number and began < until_s  # so the roster is on its way
+            wait_s = request.hold_s if is_promised else min(request.hold_s, self._calls.dialling_s)
+            if request.wanted is not Wanted.PASSED or self.ring.baton.number <= request.number:
+                await until(lambda: self._number >= request.number, self._changed, timeout_s=wait_s)
+            if is_promised and request.number > self._number:
+                return Fetched(is_coming=True)
+            request = replace(request, hold_s=max(0.0, request.hold_s - (now() - began)))
+        if (request.awaits_step or request.wanted is Wanted.STEP) and await self._owners.is_stepping(request):
             return Fetched(is_coming=True)
         if request.wanted is Wanted.STEPPED:
-            return Fetched(())
+            return Fetched.of(())
         if request.wanted is Wanted.READY:
             if self._visit and self._has_failed():
                 await self._visit.try_again()
             is_able = (self._is_ready() or self._writer.is_able) and not self._has_failed()
-            return Fetched(() if is_able and await self._calls.reaches_quorum() else None)
+            return Fetched.of(() if is_able and await self._calls.reaches_quorum() else None)
         if request.wanted is Wanted.OTHER_READY:
             site = next(filter(self._context.members.__contains__, request.which), None)
-            return Fetched(() if site is not None and await self._hold.is_ready(site) else None)
-        if request.wanted is Wanted.STATES:
-            return Fetched(await self._setting.states.get(request.number, request.which))
+            return Fetched.of(() if site is not None and await self._hold.is_ready(site) else None)
+        if request.wanted in (Wanted.STATES, Wanted.STEP):
+            return Fetched.of(await self._setting.states.answer(request))
         if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
-            return Fetched(await self._views.updates_since(request.which, request))
+            return Fetched.of(await self._views.updates_since(request.which, request))
         if request.wanted in (Wanted.VIEWS_STEPS, Wanted.STATE_OF_VIEW):
-            return Fetched(await self._views.answer(request))
-        if self._promise[0] == request.number > (self._visit.number if self._visit else 0) and now() < self._promise[2]:
-            before, began = self._visit, now()  # so the roster is on its way
-            if not await until(lambda: self._visit is not before, self._changed, timeout_s=request.hold_s):
-                return Fetched(is_coming=True)
-            request = replace(request, hold_s=max(0.0, request.hold_s - (now() - began)))
+            return Fetched.of(await self._views.answer(request))
+        duty = self._owners.duties(request.number, request.caller).get(next(iter(request.which), -1))
+        if duty and request.wanted in (Wanted.UPDATES, Wanted.STEPPING):
+            return await duty.answer(request)
         visit = self._visit
         if request.wanted is Wanted.PASSED and self.ring.baton.number > request.number:
-            return Fetched(())
+            return Fetched.of(())
         if not (visit and self._passing and (visit.number, visit.roster.caller) == (request.number, request.caller)):
             return Fetched()
         if request.wanted is Wanted.PASSED:

@@ -72,6 +72,11 @@ class Connection:
                 raise Unreachable(f"{self.name}: it sent nothing for {patience_s:.3g} s")
             await asyncio.sleep(0.01 + waited_s / 4)
 
+    async def is_prompt(self) -> bool:
+        """Whether the peer's kernel acknowledges a probe as soon as a working path would let it."""
+        self.probe()
+        return await self.stream.is_acknowledged()
+
     def retire(self) -> None:
         """Once our calls here have ended, tell the peer. It closes the connection when its own have too."""
         self.retired = True

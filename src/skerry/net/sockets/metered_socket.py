@@ -96,14 +96,23 @@ class MeteredSocket:
             return False
         return counters(self._sock).acked_ms_ago > 1000 * patience_s
 
+    @property
+    def _acknowledging_s(self) -> float:
+        return _LONGEST_ACK_DELAY_S + 1.5 * self._link_state.plan.round_trip_s
+
+    async def is_acknowledged(self) -> bool:
+        """Wait for the acknowledgement that bytes sent just now should draw."""
+        before = None if self._failure is not None else counters(self._sock).bytes_acked
+        await asyncio.sleep(self._acknowledging_s)
+        return self._failure is None and counters(self._sock).bytes_acked != before
+
     async def is_lost_again(self) -> bool:
         """Wait for the kernel's next try at a stalled segment, and for the acknowledgement that it should draw."""
         if self._failure is not None:
             return False
-        before, wait_s = counters(self._sock), _LONGEST_ACK_DELAY_S + 1.5 * self._link_state.plan.round_trip_s
-        has_tried = False
+        before, has_tried = counters(self._sock), False
         while before.timeouts:
-            await asyncio.sleep(wait_s)
+            await asyncio.sleep(self._acknowledging_s)
             if self._failure is not None or (now := counters(self._sock)).bytes_acked > before.bytes_acked:
                 break
             if has_tried:

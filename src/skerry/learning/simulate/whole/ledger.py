@@ -1,19 +1,25 @@
 """What each site has left for whole passes, in bytes as billed: with frames, packets and acknowledgements."""
 
-from collections import Counter
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
+from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Lot
+from skerry.formats.visits import CHANGES_KEPT
 from skerry.planning.costs import Costs
-from skerry.planning.visits import CALLS_A_MEMBER
+from skerry.planning.visits import CALLS_A_MEMBER, KEPT_CONNECTIONS
 
 
 class Ledger:
     def __init__(self, costs: Costs, allowance_bytes: float) -> None:
         self._costs, self.allowance_bytes = costs, allowance_bytes
         self.spent, self.by_purpose = np.zeros(costs.sites), Counter[str]()
+        self._states: dict[Sites, tuple[Sequence[int], int]] = {}  # who has each lot's, and its bytes
+        self._changes = defaultdict[tuple[Sites, int], Counter[int | None]](
+            Counter
+        )  # of a lot's view: a site's, or all
 
     def left(self, site: int) -> float:
         return float(self.allowance_bytes - self.spent[site])
@@ -29,9 +35,33 @@ class Ledger:
             self._charge(purpose, receiver, costs.packets.ack_bytes(size_bytes, costs.acks_a_segment))
             self._charge("calls", receiver, costs.call_bytes)
 
-    def fetch_state(self, holder: int, size_bytes: int, owner: int) -> None:
-        self.send("state", holder, owner, size_bytes)
-        self._charge("calls", owner, self._costs.handshake_bytes)
+    def keep_state(self, lot: Lot, keepers: Sequence[int], state_bytes: int, total_bytes: int) -> None:
+        """`keepers` are the lot's owner, and any standby that repeats its steps. A new one first fetches the state."""
+        holders, held_bytes = self._states.get(lot.parts, (keepers, 0))
+        for site in keepers:
+            if site not in holders:
+                self.send("state", holders[0], site, held_bytes)
+                self._charge("calls", site, self._costs.handshake_bytes)
+            self.send("state", keepers[0], site, total_bytes)
+        self._states[lot.parts] = keepers, state_bytes
+
+    def keep_views(
+        self, lot: Lot, keepers: Sequence[int], cell: int, members: Collection[int], change_bytes: int
+    ) -> None:
+        """A keeper from another cell fetches what it has missed of the view. An owner dials the members."""
+        seen = self._changes[lot.parts, cell]
+        for site in keepers:
+            if site not in members:
+                missed = min(CHANGES_KEPT + 1, seen[None] - seen[site])
+                self.send("state", max(members, key=self.left), site, missed * change_bytes)
+                self.send("down", keepers[0], site, change_bytes)
+        if keepers[0] not in members and (self._costs.sites > KEPT_CONNECTIONS or not seen[keepers[0]]):
+            for site in members:
+                for each in site, keepers[0]:
+                    self._charge("calls", each, self._costs.handshake_bytes)
+        seen[None] += 1
+        for site in keepers:
+            seen[site] = seen[None]
 
     def spread(self, lot: Lot, takers: Collection[int], size_bytes: int, owed_bytes: float) -> None:
         """A site that has run out serves nobody, and the member with the most to spare takes its place.

@@ -7,11 +7,13 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
 from torch import Tensor
 
-from skerry.fleet.cells import rotated
+from skerry.fleet.cells import Topology, rotated
 from skerry.formats.align import marked
-from skerry.formats.visit_messages import Course, Lot
+from skerry.formats.plan import SitePlan
+from skerry.formats.visit_messages import Baton, Course, Lot
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.outage import Outage
@@ -22,7 +24,8 @@ from skerry.learning.simulate.whole.worker import Sent, Worker
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
-from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes, unusable_bytes
+from skerry.merge.visits.dealing import owed_bytes, unusable_bytes
+from skerry.merge.visits.seating import Dealer, with_missed_calls
 from skerry.storage.files import write_atomically
 from skerry.tasks.model import layout_of
 from skerry.whole.owner import Stepped
@@ -31,7 +34,7 @@ from skerry.whole.steering import Reading, Steering, steer
 Weights = Mapping[str, Tensor]
 
 TRACES, SAVES = 10, 20  # in a run
-_SAVED = "course", "steering", "_rota", "_spared", "_holders", "_counts", "_readings", "_random", "_ledger"
+_SAVED = "course", "steering", "_rota", "_spared", "_baton", "_counts", "_readings", "_random", "_ledger"
 
 
 class Passed(NamedTuple):
@@ -87,8 +90,9 @@ class _Run:
         fleet.scatter(worker.call, [(Worker.begin, blocks) for blocks in self._hosted])
         self.course, self.steering = rules.first(self._plan, len(self._cells)), Steering()
         self._spared: dict[int, float] = {}  # by each site, at its last roll call
-        self._holders: dict[int, tuple[int, int]] = {}  # of each part's state, with its bytes
         self._counts, self._rota = Counter[str](), Rota(self._trial.whole.shifts, len(self._cells))
+        sites = [SitePlan("", "", 0, 1.0, 1.0)] * self._trial.sites
+        self._dealer, self._baton = Dealer(self._plan, sites, Topology(self._cells), self._sizes), Baton(0, self.course)
 
     def saved(self, records: Mapping[int, PassRecord]) -> bytes:
         own = {name: getattr(self, name) for name in _SAVED}
@@ -115,9 +119,13 @@ class _Run:
         before = absences.noted(before, self._cells[cell], spares)
         senders = [site for site, spare in spares.items() if spare >= GRADIENT_MARGIN * plan.gradient_bytes]
         senders, laps = rotated(senders, before.passes), before.affords[cell]
-        lots = deal(plan, sizes, means(plan, spares, laps), senders) if laps >= 1 and senders else []
-        if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, sizes, lot, len(senders)) for lot in lots):
-            before, lots = rules.skipped(before, cell), []
+        seated = (site for owners in self._baton.seats for site in owners if self._deaths.get(site, 2) > furthest)
+        fit = {site: ledger.left(site) for site in seated if site not in away} | spares
+        baton = with_missed_calls(replace(self._baton, course=before), fit)
+        if lots := self._dealer.lots(baton, cell, fit, senders) if laps >= 1 and senders else []:
+            self._baton = replace(baton, seats=tuple(lot.owners for lot in lots if plan.is_standing))
+        else:
+            before = rules.skipped(before, cell)
         self.course = before
         if (is_over := rules.is_over(plan, before)) or not lots:
             return not is_over
@@ -160,8 +168,6 @@ class _Run:
         """A member that misses the pass still needs its changes."""
         ledger, cell = self._ledger, turn.cell
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
-        for owner, part in ((lot.owners[0], part) for lot in lots for part in lot.parts if part in self._holders):
-            ledger.fetch_state(*self._holders[part], owner)
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost, turn.coarseness)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         classes = self._outage.stakes.present(marked(self.course.missed))
@@ -176,8 +182,13 @@ class _Run:
             for site in present:
                 ledger.send("up", site, owner, sum(len(sent[site].messages[block]) for block in blocks))
             share = sum(self._sizes[part] for part in lot.parts) / sum(self._sizes)
-            ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks), owed_bytes(self._plan, share))
-            self._holders |= {part: (owner, sum(stepped[b][1] for b in self._parts[part])) for part in lot.parts}
+            change_bytes, keepers = (
+                sum(len(changes[block]) for block in blocks),
+                lot.owners[: 1 + self._plan.is_standing],
+            )
+            ledger.spread(lot, senders, change_bytes, owed_bytes(self._plan, share))
+            ledger.keep_views(lot, keepers, cell, senders, change_bytes)
+            ledger.keep_state(lot, keepers, sum(stepped[b][1] for b in blocks), round(share * self._plan.total_bytes))
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
     def _gather(self, *call: Any) -> dict[int, Any]:

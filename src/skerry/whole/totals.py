@@ -1,0 +1,28 @@
+"""The members' summed gradient of a block, rounded so that the block's standby can be sent it.
+
+The owner steps with the rounded total too, so the two keep the same state.
+"""
+
+from skerry.formats.whole import CodingSettings
+from skerry.tensors.addends import Values
+from skerry.whole import rounding, wire
+from skerry.whole.blocks import Block
+from skerry.whole.rounding import Rounded, spacing_for
+from skerry.whole.states import FINEST_BITS, cube, cube_root
+
+
+def write(block: Block, total: Values, coding: CodingSettings) -> bytes:
+    """Matrices and tables are rounded like their momentum. The rest is small, and of very unequal sizes."""
+    bits = coding.momentum_bits if block.kind in ("matrix", "table") else FINEST_BITS
+    values = cube_root(total) if block.kind == "matrix" else total
+    rounded = Rounded.of(values, spacing_for(bits) / block.fineness, by_row=block.kind != "matrix")
+    return wire.pack(_label(block), *rounded.arrays)
+
+
+def read(block: Block, message: bytes) -> Values:
+    values = Rounded.read(wire.unpack(_label(block), message, rounding.ARRAYS, block.size), block.shape).values()
+    return block.freed(cube(values) if block.kind == "matrix" else values)
+
+
+def _label(block: Block) -> bytes:
+    return b"total %d" % block.number

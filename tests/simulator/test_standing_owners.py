@@ -1,0 +1,162 @@
+"""Faults of a lot's owner and its standby. Every story also passes the checks of the promises."""
+
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from simulator import healing, owner_faults
+from simulator.owner_faults import seats
+from simulator.plans import HOUR_S, planned_passes
+from simulator.visit_checks import mean_steps, sealed_states
+from skerry.budget.meter import Purpose
+from skerry.merge.visits.states import LOST_VISITS
+from tests.simulator.telling import DAY_S, contributors, run_to, story
+
+LOTS = 4
+
+
+def standing(sites=18, **setting):
+    usual = {"turns": "whole", "passes": 6, "steps": 4, "coarse": True, "duration_s": 12 * HOUR_S}
+    return story(sites, cell_size=6, is_standing=True, **usual | {"parameters": 4_000_000} | setting)
+
+
+def site_at(fleet, moment, number):
+    def is_there():
+        return fleet.history[-1].name == moment and fleet.history[-1].fields["number"] >= number
+
+    run_to(fleet, "cutoff")
+    assert fleet.run_until(is_there, DAY_S)
+    return fleet.history[-1].site
+
+
+def steps_in(fleet, number):
+    return sum(event.fields["number"] == number for event in fleet.events("visit_stepped"))
+
+
+def outcome(fleet):
+    """The steps that the worst part has lost, and how often any went on from a view."""
+    assert fleet.finish(DAY_S)
+    states = sealed_states(fleet, fleet.finals[0].manifest)
+    visits = len({event.fields["number"] for event in fleet.events("visit_owned")})
+    assert mean_steps(fleet, fleet.finals[0].manifest) >= 0.9 * planned_passes(fleet.plan)
+    return visits - min(state.steps for state in states), sum(state.restarts for state in states)
+
+
+def test_in_calm_weather_a_pass_sends_the_total_in_place_of_the_state():
+    with standing() as (fleet, _):
+        assert outcome(fleet) == (0, 0)
+        sent_bytes = sum(sent[Purpose.HANDOVER] for sent in fleet.network.sent_bytes)
+        assert sent_bytes < 0.7 * mean_steps(fleet, fleet.finals[0].manifest) * fleet.plan.align.visits.state_bytes
+
+
+@pytest.mark.parametrize("moment", ["visit_owned", "visit_followed", "visit_gathered", "visit_stepped"])
+def test_an_owner_that_dies_at_any_moment_loses_no_step(moment):
+    with standing() as (fleet, trouble):
+        trouble.crash(owner := site_at(fleet, moment, 8), power_loss=True)
+        site_at(fleet, "visit", 14)
+        assert all(len(pair) == 2 and owner not in pair for pair in seats(fleet))
+        assert outcome(fleet) == (0, 0)
+
+
+def test_an_owner_that_is_back_after_its_standby_has_stepped_does_not_step_too():
+    with standing() as (fleet, trouble):
+        heal = trouble.go_offline(site_at(fleet, "visit_followed", 8))
+        assert fleet.run_until(lambda: steps_in(fleet, 8) == LOTS, DAY_S)
+        heal()
+        assert outcome(fleet) == (0, 0)
+        assert steps_in(fleet, 8) == LOTS
+
+
+def test_rivals_lose_no_step_and_take_none_twice():
+    with standing() as (fleet, trouble):
+        heal = owner_faults.make_rivals(trouble, site_at(fleet, "visit_followed", 8))
+        site_at(fleet, "visit_stepped", 11)
+        heal()
+        assert outcome(fleet) == (0, 0)
+        assert steps_in(fleet, 9) > LOTS
+
+
+@pytest.mark.parametrize("fault", ["both lose power", "both are wiped", "both are split off"])
+def test_a_lot_whose_two_sites_are_lost_goes_on_from_the_newest_view(fault):
+    with standing(passes=20, budget_models=8) as (fleet, trouble):
+        heal = owner_faults.KINDS[fault](trouble, site_at(fleet, "visit_stepped", 12))
+        run_to(fleet, "visit_state_lost")
+        site_at(fleet, "visit_stepped", fleet.events("visit")[-1].fields["number"] + 2)
+        heal()
+        lost, restarts = outcome(fleet)
+        assert lost <= LOST_VISITS + 2 and restarts
+
+
+def test_two_sites_that_are_back_within_a_visit_keep_their_lot():
+    with standing() as (fleet, trouble):
+        heal = owner_faults.split_off_both(trouble, site_at(fleet, "visit_followed", 8))
+        fleet.timeline.after(fleet.plan.align.visits.visit_s / 3, heal)
+        assert outcome(fleet) == (0, 0)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_an_owner_that_has_forgotten_its_state_takes_the_standbys(disk):
+    with standing() as (fleet, trouble):
+        trouble.crash(site_at(fleet, "visit_stepped", 8), disk=disk)()
+        assert outcome(fleet) == (0, 0)
+
+
+@pytest.mark.parametrize("left", [0, 2])
+def test_an_owner_that_is_short_of_bytes_loses_no_step(left):
+    with standing() as (fleet, trouble):
+        owner_faults.drain(trouble, site_at(fleet, "visit_owned", 8), left)
+        assert outcome(fleet) == (0, 0)
+
+
+def test_a_member_that_leaves_while_it_sends_its_gradient_sends_only_the_rest():
+    def sent_bytes(pause_s):
+        with standing(parameters=20_000_000, passes=4) as (fleet, trouble):
+            site_at(fleet, "visit", 7)
+            while (member := site_at(fleet, "visit_sent", 7)) in {site for pair in seats(fleet) for site in pair}:
+                fleet.run_for(1e-3)
+            before = fleet.network.sent_bytes[member][Purpose.PASSES]
+            while fleet.network.sent_bytes[member][Purpose.PASSES] < before + gradient_bytes(fleet) * 0.6:
+                fleet.run_for(1)
+            fleet.timeline.after(pause_s, trouble.go_offline(member))
+            site_at(fleet, "visit_stepped", 7)
+            assert fleet.history[-1].fields["members"] == 6
+            return fleet.network.sent_bytes[member][Purpose.PASSES] - before
+
+    def gradient_bytes(fleet):
+        return fleet.plan.align.visits.gradient_bytes
+
+    assert sent_bytes(pause_s=20) < 1.3 * sent_bytes(pause_s=0)
+
+
+def test_a_slow_site_never_writes_the_result_although_it_has_saved_the_most():
+    with standing() as (fleet, trouble):
+        run_to(fleet, "averaged")
+        for site in (slow := {cell[2] for cell in fleet.plan.cells}):
+            trouble.slow_down(site, 0.1)
+        assert fleet.finish(DAY_S)
+        assert not slow & {event.site for event in fleet.events("result_written")}
+        assert not slow & {event.site for event in fleet.events("visit_owned") if event.fields["number"] > 9}
+
+
+@pytest.mark.parametrize("spell_s", [60, 240])
+def test_outages_around_the_cutoff_exclude_only_the_dead(spell_s):
+    with standing(passes=20, budget_models=8) as (fleet, trouble):
+        fleet.run_for(fleet.plan.cutoff_s - 10 * spell_s)
+        trouble.crash(0, power_loss=True)
+        is_over = False
+
+        def leave(site):
+            return (lambda: None) if is_over else trouble.go_offline(site)
+
+        trouble.churn(leave, 0.15, spell_s, Random(0))
+        run_to(fleet, "visit")
+        is_over = True
+        assert contributors(fleet) == set(range(1, 18))
+
+
+@pytest.mark.parametrize("is_standing", [True, False])
+@pytest.mark.parametrize("seed", [32002910, 31001739], ids=["half of a cell's disks are full", "an owner is busy"])
+def test_faults_that_once_cost_steps(monkeypatch, seed, is_standing):
+    monkeypatch.setattr(healing, "with_seating", lambda setting, _: replace(setting, is_standing=is_standing))
+    assert not healing.run_seed(seed, whole=True)[0].broken
