@@ -25,7 +25,7 @@ from skerry.trainer import jobs
 from skerry.trainer.initial import build_model, site_task
 from tests.contracts import printed_line, stating
 from tests.fleets import write_fleet
-from tests.tasks.test_valid_pytorch import HEAD, SITE, task_with, trained
+from tests.tasks.test_valid_pytorch import HEAD, SITE, TWO_INPUTS, task_with, trained
 from tests.trainer.lone_site import LoneSite
 
 OWN_LOSS = "def loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1])\n"
@@ -65,6 +65,23 @@ REFUSED = {
     return fit + 0.1 * torch.autograd.grad(fit, x, create_graph=True)[0].square().sum()
 """,
         "(predicts=skerry.Classes())",
+    ),
+    "two inputs": (
+        TWO_INPUTS
+        + "def site_data(site): return X, 1 + 0 * X, Y\ndef loss(m, b): return F.cross_entropy(m(*b[:2]), b[2])",
+        "(predicts=skerry.Classes(), split=lambda batch: (batch[:-1], batch[-1]))",
+    ),
+    "a loss in the model": (
+        """
+class Net(nn.Linear):
+    def forward(self, x, gain, labels=None):
+        logits = super().forward(x * gain)
+        return {"logits": logits} | ({} if labels is None else {"loss": F.cross_entropy(logits, labels)})
+def build_model(): return Net(4, 2)
+def site_data(site): return Each(lambda i: {"x": X[i], "gain": 2 + X[i].abs(), "labels": Y[i]})
+def loss(model, batch): return model(**batch)["loss"]
+""",
+        """if k != 'labels'}, batch['labels']), outputs=lambda result: result["logits"])""",
     ),
     "labels from 1": (
         "Y = Y + 1\ndef loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1] - 1)",
@@ -212,7 +229,7 @@ def test_the_default_loss_leaves_out_missing_targets():
     ("text", "message"),
     [
         (stating('Classes(["ice", "ok"])'), '"ok" is another output of may'),
-        (OWN_LOSS + "def metrics(model, data): return {}", "could forget a class of may"),
+        (OWN_LOSS + "def metrics(model, data): return {}", r"skerry.Classes\(\)"),
     ],
 )
 def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_path, monkeypatch, text, message):
@@ -228,9 +245,9 @@ def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_pat
 def test_so_is_one_that_could_forget_the_classes_of_a_plain_file(tmp_path):
     save_file(torch.nn.Linear(4, 2).state_dict(), parent := tmp_path / "parent.safetensors")
     text = DICTS + "def metrics(model, data): return {}"
-    initial_model(
-        task_with(tmp_path, text + printed_line(lambda: initial_model(task_with(tmp_path, text), 0, parent))), 0, parent
-    )
+    line = printed_line(lambda: initial_model(task_with(tmp_path, text), 0, parent))
+    initial_model(task := task_with(tmp_path, text + line), 0, parent)
+    assert task.kind == "classes"
 
 
 WITH_METRICS = OWN_LOSS + "def metrics(model, data): return {}"

@@ -11,12 +11,14 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import round_checkpoint
 from skerry.data.batches import Rows
 from skerry.data.sifting import Drawn, numbered
+from skerry.errors import BadInput
 from skerry.learning.align.judged_rows import JudgedRows
 from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
 from skerry.tasks.contract import Contract, Quantities
 from skerry.tasks.counting import hiding_rows
+from skerry.tasks.fit import check_fit
 from skerry.tasks.scoring import Prediction, score
 from skerry.tensors.files import write_state
 from skerry.trainer.trainee import FEW_ROWS
@@ -73,6 +75,15 @@ def test_rows_that_the_loss_leaves_out_do_not_count(tmp_path, how):
 def test_a_site_with_enough_that_count_keeps_its_weight(tmp_path, how):
     found = counted(tmp_path, "KNOWN = 48\n" + UNLABELLED[how])
     assert (found.weight, found.scores["rows"]) == (400, 48)
+
+
+@pytest.mark.parametrize("known", [1, 40])
+@pytest.mark.parametrize("line", ["", stating("Other()")])
+def test_a_loss_of_another_kind_is_refused_until_the_code_that_it_masks_is_stated(tmp_path, known, line):
+    text = f"KNOWN = {known}" + CODED.replace("CONTRACT", "# ") + "(model(x) - y)[known].relu().mean()"
+    with pytest.raises(BadInput, match=r"predicts=skerry.Other\(missing=-9999\)"):
+        check_fit(task := task_with(tmp_path, text + line), task.build_model(), task.site_data(SITE), "north")
+    assert counted(tmp_path, text + stating("Other(missing=-9999)")).weight == known
 
 
 @pytest.mark.parametrize("how", ALL_COUNT)

@@ -27,7 +27,6 @@ from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.lineage import Form, Names
 from skerry.tasks.checks.losses import unstated_refusal
-from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
 from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.defaults import UnclearKind
@@ -78,9 +77,9 @@ def initial_model(
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
     twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
     check_patterns(task.contract, model, task.name)
-    _settle_kind(task, twin, [*reversed(sources), *(partial(task.site_data, each) for each in others)])
     if parent:
         _check_contract_goes_on(task, parent)
+    _settle_kind(task, twin, [*reversed(sources), *(partial(task.site_data, each) for each in others)])
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
@@ -148,12 +147,7 @@ def _settle_kind(task: Task, model: nn.Module, sources: Iterable[Callable[[], Da
 def _check_contract_goes_on(task: Task, parent: Parent) -> None:
     may_have_classes = not parent.has_quantities and parent.form.predicts not in ("quantities", "other")
     if may_have_classes and task.kind == "other" and not task.contract.predicts:
-        raise BadInput(
-            f"init_from: {task.name} does not say where its labels are, so it could forget a class of {parent.name}. "
-            "To keep those, write Classes() or Flags() in place of Other() below, with a split and outputs if the rows "
-            "need them: see docs/contract.md. If it has none to keep, "
-            + line_to_add(task.contract, "predicts=skerry.Other()")
-        )
+        task.kind = None  # so that it is refused, since it could forget some
     ours, theirs = task.contract.names, parent.form.outputs
     if len(ours) >= len(theirs) and (
         moved := [name for at, name in enumerate(theirs) if name in ours and ours[at] != name]

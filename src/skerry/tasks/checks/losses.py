@@ -3,9 +3,10 @@
 import inspect
 import re
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from itertools import permutations, product
 from math import nan
-from operator import eq, itemgetter, ne
+from operator import attrgetter, eq, itemgetter, ne
 from typing import Any, NamedTuple
 
 import torch
@@ -18,13 +19,15 @@ from skerry.errors import BadInput
 from skerry.formats.plan import Kind
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import PLAIN, Contract, Parts
-from skerry.tasks.objective import Loss, Objective, has_class_axis, line_up
+from skerry.tasks.objective import Loss, Objective, are_known, has_class_axis, line_up
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.chances import are_chances
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 STEP = 0.05  # of the targets' spread, by which made-up quantities miss them
 EVEN = 1.5  # times the slope on one side of a target, that the other's may be
+OFFSETS = 0, 3, -3, 1e3, -1e3  # of made-up outputs, at some of which any row that counts has a gradient
+ROUGHLY = 1e-5  # of a loss, by which two ways to compute it may differ
 ROUNDING = 1e-8  # of a change in a loss, in float64
 LEAST_TRIED, MOST_WRONG = 16, 0.9  # targets, and the share of them that a loss may go against
 MOST_PARTS = 6  # of a batch, that are tried as its inputs and its targets
@@ -32,7 +35,11 @@ MOST_PARTS = 6  # of a batch, that are tried as its inputs and its targets
 _TAKES_A_MODEL = re.compile(r"model|net|module|batch")
 _TAKES_OUTPUTS = re.compile(r"input|out(put)?s?|pred\w*|logits|y_(hat|pred)")
 _KINDS: tuple[Kind, ...] = "classes", "flags", "quantities"
-_OTHER = "predicts=skerry.Other()"
+_PICKS: dict[str, Callable[[Any], Tensor]] = {
+    ".logits": attrgetter("logits"),
+    '["logits"]': itemgetter("logits"),
+    "[0]": itemgetter(0),
+}
 
 
 class _Fit(NamedTuple):
@@ -65,10 +72,11 @@ def unstated_refusal(loss: Loss, contract: Contract, model: nn.Module, batch: An
         return BadInput(
             f"{opening} On some rows they look like {found[0]}. If they are, {line_to_add(contract, *found[1:])}"
         )
+    line = line_to_add(contract, _predicts(None, _fit(Objective(None, loss, contract), model, batch).missing))
     return BadInput(
         f"{opening} If the outputs are logits of classes or flags, or are meant to equal the targets, write Classes(), "
         "Flags() or Quantities() in place of Other() below. Only then does skerry score them, and protect rare "
-        f"classes: see docs/contract.md. To be judged by the loss alone, {line_to_add(contract, _OTHER)}"
+        f"classes: see docs/contract.md. To be judged by the loss alone, {line}"
     )
 
 
@@ -82,13 +90,13 @@ def split_refusal(objective: Objective, model: nn.Module, batch: Any, place: str
 def labels_refusal(objective: Objective, model: nn.Module, batch: Any, place: str) -> BadInput | None:
     """The scores would count targets that the loss masks, or that it has plainly renumbered."""
     contract = objective.contract
-    found = _fit(objective, model, batch) if objective.kind and objective.own_loss else _Fit()
-    if objective.kind and found.missing is not None:
+    found = _fit(objective, model, batch) if objective.own_loss else _Fit()
+    if found.missing is not None:
         line = line_to_add(contract, _predicts(objective.kind, found.missing))
         masked = f"the loss leaves out the labels that are {found.missing:g}"
-        return BadInput(f"{place}: {masked}. So that the scores do too, {line}")
+        return BadInput(f"{place}: {masked}. So that those count for nothing, {line}")
     if objective.own_loss and found.is_contrary and not contract.outputs:
-        line = line_to_add(contract, *(_suited(objective.own_loss, contract, model, batch)[1:] or [_OTHER]))
+        line = line_to_add(contract, *(_suited(objective.own_loss, contract, model, batch)[1:] or [_predicts(None)]))
         return BadInput(
             f"{place}: the loss trains the outputs towards other labels than the contract gives, so the scores would "
             f"be wrong. Have the contract's split change the labels as the loss does, or {line}"
@@ -138,16 +146,30 @@ def loss_warning(objective: Objective, model: nn.Module, batch: Any) -> str | No
 
 def _suited(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> list[str]:
     """The kind, and then the contract's arguments. Empty if none is found."""
-    for split, given in _splits(contract, batch):
-        for kind in _KINDS[:1] if "- 1" in split else _KINDS:
-            is_like, code, outputs, _ = _fit(Objective(kind, loss, given), model, batch)
-            if is_like and not (outputs and contract.outputs):
-                return [kind, _predicts(kind, code), *filter(None, [split, outputs])]
+    for (split, given), kind in product(_splits(contract, batch), _KINDS):
+        if "- 1" in split and kind != "classes":
+            continue
+        is_like, code, outputs, _ = _fit(objective := Objective(kind, loss, given), model, batch)
+        outputs = outputs if is_like else _picked(objective, model, batch)
+        if (is_like or outputs) and not (outputs and contract.outputs):
+            return [kind, _predicts(kind, code), *filter(None, [split, outputs])]
     return []
 
 
-def _predicts(kind: Kind, code: float | None) -> str:
-    return f"predicts=skerry.{kind.title()}({'' if code is None else f'missing={code:.9g}'})"
+def _picked(objective: Objective, model: nn.Module, batch: Any) -> str:
+    """For a model that returns several things: the `outputs=` with which the default loss has the task's value."""
+    with tolerated(), on_host(), modes_kept(model), random_state_kept(), torch.no_grad():
+        result = (parts := objective.parts(batch)).run(model.eval())
+        value = objective.loss(model, with_leaves(batch, leaves(batch)))
+        for text, pick in () if isinstance(result, Tensor) else _PICKS.items():
+            with tolerated():
+                if objective.of_outputs(pick(result), parts.targets).isclose(value, ROUGHLY, 0):
+                    return f"outputs=lambda result: result{text}"
+    return ""
+
+
+def _predicts(kind: Kind | None, code: float | None = None) -> str:
+    return f"predicts=skerry.{(kind or 'other').title()}({'' if code is None else f'missing={code:.9g}'})"
 
 
 def _splits(contract: Contract, batch: Any) -> Iterator[tuple[str, Contract]]:
@@ -163,8 +185,16 @@ def _splits(contract: Contract, batch: Any) -> Iterator[tuple[str, Contract]]:
             with tolerated():
                 if batch[mask].dtype == torch.bool or not batch[mask].all():
                     yield _masking(x, y, mask, test, batch)
+        for y in keys if isinstance(batch, Mapping) and len(keys) > 2 else ():
+            text = f"split=lambda batch: ({{k: v for k, v in batch.items() if k != {y!r}}}, batch[{y!r}])"
+            yield text, Contract(split=partial(_but_one, y))
         for x, y in permutations(keys, 2):
             yield f"split=lambda batch: (batch[{x!r}], batch[{y!r}])", Contract(split=itemgetter(x, y))
+        yield "split=lambda batch: (batch[:-1], batch[-1])", PLAIN
+
+
+def _but_one(key: Any, batch: Mapping[Any, Any]) -> tuple[Any, Tensor]:
+    return {name: each for name, each in batch.items() if name != key}, batch[key]
 
 
 def _masking(x: Any, y: Any, mask: Any, test: Callable[[Tensor, int], Any], like: Any) -> tuple[str, Contract]:
@@ -205,6 +235,11 @@ def _tried(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
         def slopes(outputs: Tensor) -> Tensor:
             return _slopes(loss, model, batch, parts, outputs.to(result).reshape(result.shape))
 
+        if kind is None:  # a row that the loss has no use for hides no other
+            used = torch.cat([slopes(result + each).reshape(len(targets), -1) for each in OFFSETS], 1).ne(0).any(1)
+            lines = targets.reshape(len(targets), -1)
+            codes = torch.unique(lines[~used[:, None] & are_known(targets)]).tolist()
+            return _Fit(missing=codes[0] if len(codes) == 1 and (lines[used] != codes[0]).any(1).all() else None)
         if kind == "classes":
             axis = next(each for each in (-1, 1) if has_class_axis(result, targets, each))
             known = targets != IGNORED

@@ -26,7 +26,7 @@ SHAPED_BATCHES = 8  # in which rows of varying length may show which axis holds 
 def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: str) -> BadInput | None:
     """Runs the model on a few rows, in eval mode. `place` names them, as in "task.py: the data of north-1"."""
     if objective.kind is None and objective.own_loss:
-        return None
+        return labels_refusal(objective, model, some_rows(data, model), place)
     contract, batch = objective.contract, for_model(next(shuffled(data, 2, [0])), model)
     versions = [each._version for each in leaves(batch) if isinstance(each, Tensor)]
     parts = objective.split(batch)
