@@ -38,6 +38,9 @@ that pass, with the same weights to the bit as without the check, and six that a
 
 A loop that adds up losses over several batches before one backward pass cannot be compared, and is told so.
 
+Of 18 further loops that descend the task's loss, with transformers, LSTMs, sparse tables, compiling and `Standardized`, one was refused wrongly.
+It drew a random number before its forward pass, so its dropout differed from the copy's. The line `loss="task"` mends that.
+
 ## A task's stream
 
 A task's `IterableDataset` had a second path through training, both kinds of passes and the seal: batches shuffled within 256 MB, a test of whether it

@@ -13,6 +13,8 @@ Each was seen in a fleet of four, scored on fresh rows:
 | A warm-up that then holds, with `total_steps` | Took the length for a warm-up's, and dropped it | 37 | 87 |
 | Noam's, in NumPy, on six groups | Searched for longer than the run trained | No model | 87 |
 
+With the printed line added, the same three fleets score 88.2, 81.7 and 86.5, on crowded cores. The second holds its peak rate to the end, as it is written to.
+
 ## Options
 
 | Option | Verdict |

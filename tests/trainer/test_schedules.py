@@ -244,6 +244,16 @@ def test_a_checkpoint_that_was_stepped_by_another_length_takes_the_stated_one(si
     assert rates_until(30, site, NEED_A_LENGTH[kind], 50) == pytest.approx(plain_rates(NEED_A_LENGTH[kind], 30)[20:])
 
 
+def test_a_scheduler_that_is_built_in_mid_run_is_named(site):
+    def staged(optimizer):
+        optimizer.register_step_post_hook(lambda *_: lr.ExponentialLR(optimizer, 0.9) and None)
+        return lr.CosineAnnealingLR(optimizer, 50)
+
+    with pytest.warns(UserWarning, match="in one SequentialLR"):
+        rates_until(5, site, staged, None)
+    assert "in mid-run (ExponentialLR)" in site.statuses[-1].problem
+
+
 def test_a_loop_is_refused_before_its_first_batch_and_its_status_has_the_line(site):
     with pytest.raises(BadInput, match="LambdaLR"):
         rates_until(5, site, NEED_A_LENGTH["function"], None)

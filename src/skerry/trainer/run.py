@@ -52,7 +52,7 @@ from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import Schedules, all_lengths
+from skerry.trainer.schedules import Schedules, all_lengths, latecomers_named
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.signals import keep_sigterm
 from skerry.trainer.trainee import Trainee
@@ -274,6 +274,8 @@ class Run(Recording):
         self._trainee.enter_loop(lambda scheduler: schedules.step_at(scheduler, self.progress), schedules.replayed)
         self._schedules = schedules
         self._holding.enter_context(schedules.held())
+        if self._plan.training.updates or schedules.lengths:
+            self._holding.enter_context(latecomers_named(self._trainee.optimizers, self.record_problem))
         schedules.begin()
 
     def _check_constraints(self) -> None:

@@ -16,7 +16,7 @@ from numbers import Integral
 from typing import Any
 from unittest.mock import patch
 
-from torch.optim import lr_scheduler
+from torch.optim import Optimizer, lr_scheduler
 from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.data.nested import leaves
@@ -29,6 +29,10 @@ AHEAD_SHARE = 1 / 16  # of its length. A scheduler that is further ahead of the 
 SPENT = 1e-3  # of the highest rate so far
 _FORM = (
     "Write schedule=(scheduler, length), with one of torch's LRScheduler and its number of steps, or a list of those."
+)
+_LATE = (
+    "its loop built a scheduler in mid-run ({}), which neither follows the run nor is in a checkpoint. Build all "
+    "stages of the schedule before skerry.join, in one SequentialLR"
 )
 
 
@@ -126,6 +130,21 @@ class Schedules:
 
     def _groups(self) -> list[dict[str, Any]]:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
+
+
+@contextmanager
+def latecomers_named(optimizers: Collection[Optimizer], on_problem: Callable[[str], None]) -> Iterator[None]:
+    """Warns of a scheduler that is built for one of these optimizers while the loop runs."""
+    build = LRScheduler.__init__
+
+    def noting(scheduler: LRScheduler, optimizer: Optimizer, *given: Any, **named: Any) -> None:
+        if optimizer in optimizers:
+            on_problem(problem := _LATE.format(type(scheduler).__name__))
+            warnings.warn(problem, stacklevel=3)
+        build(scheduler, optimizer, *given, **named)
+
+    with patch.object(LRScheduler, "__init__", noting):
+        yield
 
 
 def stated_lengths(schedule: Schedule | None) -> dict[LRScheduler, int]:
