@@ -22,6 +22,9 @@ Each figure is from one run of four real sites on seed 0, scored by the shipped 
 keeping of absent classes all read those. The keeper has no hook on the model any more. Lowered flags are counted and
 gossiped as raised ones are.
 
+The rows that are withheld go by the contract's labels too. With weights after the labels, two faults of 0.4% each in
+20,000 rows had no row to judge them in three draws of five. They now get the same 8 each as in plain rows.
+
 Guessing is left in `tasks/checks/`, where it can only refuse or warn. It tries the loss on made-up outputs to print the
 contract that suits it. That matters, since a generic `Classes()` would be the wrong line for a loss that shifts its
 labels, and `Quantities()` for one that masks a code.

@@ -27,7 +27,7 @@ class StateFolder:
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
         self.rows = path / ROWS_FILE  # which are withheld
-        self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
+        self.targets = path / "targets.json"  # their kind, as the sites voted in a run of 0.12.0 or earlier
         self.left_out = path / "left-out.json"  # exists once passes have left the site out for its rows
         self.recount = path / "recount"  # exists once a trainer has found far fewer rows than it had counted
         self.no_gpu = path / "no-gpu"  # exists once a batch has broken the GPU, as it would at every start

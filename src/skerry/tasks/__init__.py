@@ -1,4 +1,4 @@
-"""Loading a user's task, `tracing` and `scaling` its model, and `scoring` it.
+"""Loading a user's task and its `contract`, `tracing` and `scaling` its model, and `scoring` it.
 
 The built-in tasks are in `skerry.workloads`. Fleet files and bundles name them under this package, so imports look
 there too.

@@ -5,7 +5,7 @@ it gave to `skerry.join`. See journal/stated-loops.md.
 """
 
 from collections.abc import Iterator, Sized
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import cycle, islice
 from typing import Any, Literal, cast
 
@@ -39,6 +39,7 @@ from skerry.tasks.undo import random_state_kept
 from skerry.trainer.initial import site_task
 from skerry.trainer.private_model import private_model
 from skerry.trainer.scoring import site_info, withholding_of
+from skerry.validation.labels import stated_labels
 from skerry.validation.reading import Indexes
 from skerry.validation.split import NO_CUT
 
@@ -124,7 +125,7 @@ class OwnLoop:
         with random_state_kept():
             objective = self._checked(data) if plan.align else task.meaning
             self._usable_rows = hiding_rows(usable_rows(data), data, objective, plan.training.least_rows)
-            cut = withholding_of(bundle).cut(dataset) if plan.align else NO_CUT
+            cut = withholding_of(bundle).cut(dataset, partial(stated_labels, data, objective)) if plan.align else NO_CUT
             self.gradients = TaskGradients(task, self._model, data, site_info(bundle), batch_rows, cut=cut)
 
     def _checked(self, data: Data) -> Objective:

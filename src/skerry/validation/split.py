@@ -6,7 +6,7 @@ then on only new rows are drawn, so that none that has trained, in this run or f
 
 import bisect
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple, cast
@@ -25,6 +25,7 @@ from skerry.tasks.loading import SiteInfo
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.validation.copies import DOUBTS, MISLEADING, doubt_of
 from skerry.validation.draw import JUDGES, NEW, STEERS, TRAINS, Rules, Uses, by_groups, draw
+from skerry.validation.labels import Labels
 from skerry.validation.marks import Marks
 from skerry.validation.reading import Indexes, Reader
 from skerry.validation.stored import Past, StoredCut, packed, past_of, series_of
@@ -73,7 +74,8 @@ class Withholding:
     checks_copies: bool = False  # for a `doubt`
     salvages: bool = False
 
-    def cut(self, data: Data) -> Cut:
+    def cut(self, data: Data, labels: Callable[[], Labels | None] = lambda: None) -> Cut:
+        """`labels` is called only if rows must be drawn."""
         with random_state_kept():
             seed_random_state([0])  # reading a row may draw on it
             reader = Reader(data)
@@ -81,7 +83,7 @@ class Withholding:
                 return NO_CUT
             stored, is_ours = self._stored()
             if not (is_ours and stored and _is_current(stored, reader)):
-                stored = self._renewed(stored, is_ours, reader, 1 - skipped_rows(data).count / reader.rows)
+                stored = self._renewed(stored, is_ours, reader, 1 - skipped_rows(data).count / reader.rows, labels())
         assert stored is not None and stored.scored is not None
         uses, most = stored.uses, Rules(self.site.count, (), 0).most_steering
         steering = np.flatnonzero(uses == STEERS)
@@ -109,8 +111,10 @@ class Withholding:
                     return StoredCut.decode(fields), record is self.record
         return None, False
 
-    def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, usable: float) -> StoredCut:
-        structure, seed = structure_of(reader), (old and old.seed) or [self.site.seed, self.site.index]
+    def _renewed(
+        self, old: StoredCut | None, is_ours: bool, reader: Reader, usable: float, labels: Labels | None
+    ) -> StoredCut:
+        structure, seed = structure_of(reader, labels), (old and old.seed) or [self.site.seed, self.site.index]
         past = past_of(old, reader, structure) if old and old.marks else None
         has_new = past is None or bool((past.uses == NEW).any())
         before, parent_has_seen, doubt = self._before(old, past, is_ours, reader.rows)

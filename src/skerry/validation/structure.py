@@ -1,5 +1,6 @@
 """What a site's rows say of themselves: their classes, times and groups, and which are windows of one series."""
 
+import dataclasses
 import math
 from collections import Counter
 from collections.abc import Sequence
@@ -14,10 +15,10 @@ from torch.utils.data import ConcatDataset, Subset
 
 from skerry.data.copying import Summary
 from skerry.data.file_rows import FileRows
+from skerry.validation.labels import MOST_LABELS, READING_S, Labels
 from skerry.validation.reading import Indexes, Reader, TooSlow
 
-READING_S = 30.0  # for the labels of a Dataset that is read row by row. A slower one is cut without them
-MOST_CLASSES, MOST_LABELS = 4096, 256
+MOST_CLASSES = 4096
 MOST_LEVELS = 16  # a quantity with no more values is a class
 TAIL, FEWEST_IN_TAIL = 0.01, 4  # of a quantity's rows, at each end
 PROBES = 8
@@ -55,11 +56,22 @@ class _Files(NamedTuple):
     summary: Summary
 
 
-def structure_of(reader: Reader) -> Structure:
-    if files := _files_in(reader.whole):
-        return _of_files(reader, files)
+def structure_of(reader: Reader, labels: Labels | None = None) -> Structure:
+    """Without stated `labels`, any small part of a row may be those."""
+    files = _files_in(reader.whole)
+    found = _of_files(reader, files) if files else _of_rows(reader, finds_labels=labels is None)
+    if labels is None:
+        return found
+    values = labels.values if reader.places is None else labels.values[reader.places]
+    kinds, has_classes = _kinds(reader.rows, values, labels.are_classes)
+    return dataclasses.replace(found, kinds=kinds, has_classes=has_classes)
+
+
+def _of_rows(reader: Reader, *, finds_labels: bool) -> Structure:
     overlap, groups, parts, last = _overlap(reader), None, reader.parts, len(reader.parts) - 1
-    small = [at for at, part in enumerate(parts) if last and part.size <= (MOST_LABELS if at == last else 1)]
+    small = [
+        at for at, part in enumerate(parts) if finds_labels and last and part.size <= (MOST_LABELS if at == last else 1)
+    ]
     columns: dict[int, NDArray[Any]] = {}
     with suppress(Exception):
         columns = {at: column for at in small if (column := reader.column(at)) is not None}

@@ -36,6 +36,7 @@ from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective, are_known
 from skerry.tasks.undo import modes_kept
+from skerry.validation.labels import stated_labels
 from skerry.validation.reading import Indexes
 from skerry.validation.split import Cut, Withholding
 
@@ -61,7 +62,7 @@ class TaskGradients:
         cut: Cut | None = None,
     ) -> None:
         self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        self.cut = cut or (withholding or Withholding(site)).cut(data)
+        self.cut = cut or (withholding or Withholding(site)).cut(data, lambda: stated_labels(data, task.meaning))
         self.training_rows = self.cut.training(data)
         self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
         self._tries = MOST_FAILURES  # only one after all have failed, since the whole fleet's pass waits for them

@@ -4,6 +4,7 @@ import copy
 import math
 import random
 from collections.abc import Iterable
+from functools import partial
 from typing import Any
 
 import torch
@@ -31,6 +32,7 @@ from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.scoring import evaluating
 from skerry.tensors.scales import Floats
+from skerry.validation.labels import stated_labels
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
@@ -51,8 +53,9 @@ class Site:
         self.rows, self.sent_bytes = row_count(data), 0
         self.takes_part = setup.training.hides(self.rows)
         self.away = not self.takes_part
-        self.data = data if trial.own_loop else setup.withholding(self.info).cut(data).training(data)
         self.objective = setup.task.objective(setup.initial, data)
+        labels = partial(stated_labels, data, self.objective)
+        self.data = data if trial.own_loop else setup.withholding(self.info).cut(data, labels).training(data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
         self._readings = setup.readings(self.data) if self.takes_part else Readings()

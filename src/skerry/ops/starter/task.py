@@ -28,6 +28,7 @@ def heldout() -> tuple[Tensor, Tensor]:
 
 
 # Also optional: site_heldout(site), build_optimizer(parameters), loss(model, batch) and metrics(model, data).
+# A loss of your own needs a CONTRACT, which says what the labels mean. `skerry plan` prints the line to add.
 
 
 def _made_up_rows(count: int, class_mix: Tensor, seed: int) -> tuple[Tensor, Tensor]:

@@ -1,0 +1,35 @@
+"""Rows are withheld by the labels that the contract gives, whatever else they hold."""
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import Subset
+
+from skerry.data.batches import as_data
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.loading import SiteInfo
+from skerry.validation.labels import stated_labels
+from tests.contracts import stating
+from tests.tasks.test_valid_pytorch import task_with
+from tests.validation.logs import withholding
+
+ROWS = 20_000
+FAULTS = torch.zeros(ROWS, dtype=torch.int64)
+FAULTS.view(-1, 20)[[100, 350, 600, 850]], FAULTS.view(-1, 20)[[210, 440, 730, 960]] = 1, 2
+WEIGHTS_LAST = stating("Classes()", "split=lambda batch: (batch[0], batch[1] - 1)")
+
+
+@pytest.mark.parametrize("order", [torch.arange, torch.randperm])
+def test_rare_classes_judge_as_in_plain_rows_although_weights_follow_their_labels(tmp_path, order):
+    task, features, chosen = task_with(tmp_path, WEIGHTS_LAST), torch.randn(ROWS, 4), order(ROWS).tolist()
+    weighted = Subset(as_data((features, FAULTS + 1, torch.rand(ROWS)), "rows"), chosen)
+    cut = TaskGradients(task, task.build_model(), weighted, SiteInfo(0, 4, "a", "", 0), withholding=withholding()).cut
+    plain = withholding().cut(Subset(as_data((features, FAULTS), "rows"), chosen))
+    assert np.array_equal(cut.judging, plain.judging) and FAULTS[chosen][cut.judging].bincount().min() >= 8
+
+
+def test_a_row_that_cannot_be_used_shifts_no_other_rows_label(tmp_path):
+    features = torch.randn(600, 4).index_fill(0, torch.tensor([3, 300]), torch.nan)
+    data = as_data((features, (labels := torch.arange(600) % 7) + 1, torch.rand(600)), "rows")
+    found = stated_labels(data, task_with(tmp_path, WEIGHTS_LAST).meaning)
+    assert found.values[:, 0].tolist() == labels.index_fill(0, torch.tensor([3, 300]), 0).tolist()
