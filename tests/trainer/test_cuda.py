@@ -18,8 +18,8 @@ from skerry.tasks.model import initial_model, state_of
 from skerry.tasks.scoring import score
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.feed import OwnRandom
 from skerry.trainer.initial import site_task
-from skerry.trainer.streams import OwnRandom
 from skerry.trainer.tree import flatten, unflatten
 from tests.learning.fleet import Site, mlp, plan_for, play_round
 from tests.tasks.test_valid_pytorch import task_with

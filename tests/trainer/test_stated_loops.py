@@ -83,6 +83,13 @@ def test_a_loader_in_order_is_shuffled_and_trains_on_all_rows_but_those_withheld
     assert not marks([[batches[0][0][:30]]]) <= marks([[features[:60]]])
 
 
+def test_a_new_loader_of_the_same_dataset_is_not_read_and_checked_again(lone):
+    data = TensorDataset(*(site := lone()).rows)
+    loop = train(site, DataLoader(data, 32), steps=2)[0]._source.loop
+    gradients = loop.gradients
+    assert len(next(iter(loop.take(DataLoader(data, 8, shuffle=True))))[0]) == 8 and loop.gradients is gradients
+
+
 def test_without_passes_all_rows_train(lone):
     assert len(marks(train(site := lone(align=False), steps=63)[1])) == len(marks([site.rows]))
 

@@ -27,6 +27,7 @@ from skerry.tasks.loading import Task
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.feed import task_batches
 from skerry.trainer.initial import build_model, has_begun, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.personalising import personalise
@@ -34,7 +35,6 @@ from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
-from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
 LEFT_GPU = "a batch failed an assertion on the GPU, so it trains on the CPU. Delete state/no-gpu to go back"

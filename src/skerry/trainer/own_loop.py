@@ -102,7 +102,7 @@ class OwnLoop:
         """Returns a loader that differs from the user's only in which rows it draws."""
         given = checked_loader(loader)
         batches = cast(BatchSampler, given.batch_sampler)
-        made_of = given.dataset, given.collate_fn, batches.sampler
+        made_of = given.dataset, given.collate_fn, getattr(batches.sampler, "indices", None)
         if list(map(id, made_of)) != list(map(id, self._made_of)):
             self._read(dataset_of(given), given.collate_fn, batches.batch_size)
             self._made_of = made_of
