@@ -173,7 +173,7 @@ def test_a_loss_that_changes_the_rows_is_not_told_to_state_classes_and_is_doubte
 
 
 def test_one_masked_target_is_not_taken_for_a_code_that_stands_for_missing_ones(tmp_path):
-    text = "X = X[:64]\n" + MASKED.format("X[:, :2]", "mse_loss") + "OK = torch.arange(64) > 0"
+    text = "X = X[:64]\n" + MASKED.format("X[:, :1].repeat(1, 2)", "mse_loss") + "OK = torch.arange(64) > 0"
     trained(task_with(tmp_path, text + stating("Quantities()", "split=lambda batch: batch[:2]")), steps=1)
 
 

@@ -19,12 +19,15 @@ FAULTS.view(-1, 20)[[100, 350, 600, 850]], FAULTS.view(-1, 20)[[210, 440, 730, 9
 WEIGHTS_LAST = stating("Classes()", "split=lambda batch: (batch[0], batch[1] - 1)")
 
 
+@pytest.mark.parametrize("site", range(3))
 @pytest.mark.parametrize("order", [torch.arange, torch.randperm])
-def test_rare_classes_judge_as_in_plain_rows_although_weights_follow_their_labels(tmp_path, order):
+def test_rare_classes_judge_as_in_plain_rows_although_weights_follow_their_labels(tmp_path, order, site):
     task, features, chosen = task_with(tmp_path, WEIGHTS_LAST), torch.randn(ROWS, 4), order(ROWS).tolist()
     weighted = Subset(as_data((features, FAULTS + 1, torch.rand(ROWS)), "rows"), chosen)
-    cut = TaskGradients(task, task.build_model(), weighted, SiteInfo(0, 4, "a", "", 0), withholding=withholding()).cut
-    plain = withholding().cut(Subset(as_data((features, FAULTS), "rows"), chosen))
+    cut = TaskGradients(
+        task, task.build_model(), weighted, SiteInfo(site, 32, "a", "", 0), withholding=withholding(site, 32)
+    ).cut
+    plain = withholding(site, 32).cut(Subset(as_data((features, FAULTS), "rows"), chosen))
     assert np.array_equal(cut.judging, plain.judging) and FAULTS[chosen][cut.judging].bincount().min() >= 8
 
 
