@@ -111,3 +111,11 @@ def test_targets_that_are_whole_numbers_are_recorded_as_quantities(tmp_path, mon
     site.stop_at = 4
     assert jobs.run_job("train", site.bundle) is None and recorded(site).are_quantities
     assert looped(site, torch.arange(32.0)[:, None] % 4).are_quantities
+
+
+def test_a_loop_without_passes_records_its_kind_although_plan_could_read_no_rows(tmp_path, monkeypatch):
+    (task := tmp_path / "away.py").write_text(
+        IDLE.replace("    return torch.randn", "    open('/no/rows'), torch.randn")
+    )
+    site = LoneSite(tmp_path, monkeypatch, task, steps=1000, align=False)
+    assert site.bundle.plan.kind is None and looped(site, torch.arange(32.0)[:, None] % 4).are_quantities

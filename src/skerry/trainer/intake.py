@@ -59,6 +59,9 @@ class Intake:
             batch = given if isinstance(given, Exception) else self._admitted(given)
             if (sample := self._sample) is not None and not isinstance(batch, Exception):
                 sample.append(batch)
+                with tolerated():  # a run without passes may train a model that only its loop can call
+                    if len(sample) == 1:
+                        self._loop.task.objective_for(batch)
                 if self._trainee.mixer.scales.own.batches:
                     self._sample = None
                 elif len(sample) >= min(LEAST_BATCHES - 1, most_batches(batch)):
