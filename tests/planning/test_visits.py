@@ -70,6 +70,11 @@ def test_wide_matrices_stay_whole_or_are_halved_as_far_as_the_hours_allow():
     assert pieces([(768, 1536)] * 8) == pieces([(512, 512)] * 40) == 1
 
 
+def test_quick_links_bring_no_block_that_would_fill_an_owners_memory():
+    asked = request(600, [(2500, 2500)] * 8, rate_bytes_s=1e8, duration_s=72 * HOUR_S, turns="whole")
+    assert len(block_shapes((2500, 2500), plan_for(asked).align.visits.settings)) == 2
+
+
 def test_one_matrix_that_is_the_whole_model_has_several_owners():
     assert pieces([(1000, 1000)]) == 4
 

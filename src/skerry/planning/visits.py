@@ -42,7 +42,8 @@ OUTAGE_DELAY = 2.7  # of a visit, for each share of the time offline, if outages
 ABSENCE_SHARE = 0.03  # of the passes' time
 CODING_S_A_VALUE = 1e-7
 USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
-BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 47))  # the largest takes an owner 1 GB
+# A larger block would take its owner over 0.3 GB and 20 s a step: journal/whole-matrices.md
+BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 45))
 
 
 @dataclass(frozen=True)

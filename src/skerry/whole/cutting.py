@@ -1,7 +1,8 @@
 """Where a tensor is cut into blocks. It depends on shapes alone, so the planner can ask too.
 
 A gradient is sent as its strongest directions, and each block of a matrix must send those again. So a matrix stays
-whole if one owner can take it, and is otherwise cut into the fewest pieces that are about square: journal/size.md.
+whole if one owner can take it, and is otherwise cut into the fewest pieces that are about square.
+See journal/whole-matrices.md.
 """
 
 import itertools
