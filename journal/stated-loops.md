@@ -57,6 +57,9 @@ A task with a `collate` is refused too, since one that takes differences between
 
 ## What went wrong on the way
 
+- The first listing of a stream lost rows in silence. One that drew 512 of its 30,000 rows for each reading trained on those alone, and scored 63 for 77. So a second
+  reading must begin with rows of the first. Rows are copied too, since a stream may fill one buffer again and again.
+- A stated loss that scaled its inputs got only a warning, while the seal judged by the unscaled rows: it reported 39.5 for a model of 90. It is now refused unless the task has a contract.
 - Counting the labelled rows by a trial of the loss called Lightning's `training_step` once more before training, which its module noticed. A stated loss is not tried.
 - A first version drew rows with `randperm`. A test of a wild cell under SGD then failed, and it turned out to fail on 0.12.0 too, in 2 orders of 12: each visit of
   the cell moves the measured scales. That is now a known issue. The draws use torch's `RandomSampler`, so that a shuffled loader keeps the order that it had in a checkpoint of 0.12.0.

@@ -1,5 +1,7 @@
 """A loop's rows are its loader's dataset, and its loss is the task's or the one that it states."""
 
+import shutil
+
 import pytest
 import torch
 from torch.nn.functional import cross_entropy, l1_loss, mse_loss
@@ -272,15 +274,28 @@ OTHER_LOSSES = {
 }
 
 
-@pytest.mark.parametrize(("rows", "loss"), OTHER_LOSSES.values(), ids=OTHER_LOSSES)
-def test_another_loss_is_refused_and_the_passes_use_it_once_it_is_stated(lone, rows, loss):
+@pytest.mark.parametrize("name", OTHER_LOSSES)
+def test_another_loss_is_refused_and_the_passes_use_it_once_it_is_stated(lone, tmp_path, name):
+    rows, loss = OTHER_LOSSES[name]
     with pytest.raises(BadInput, match=r"another loss than the task's.* loss=a_function"):
         train(site := lone(rows), backward=by(loss))
+    if name in ("scaled inputs", "renumbered labels", "a quantile"):  # which the task's scores would misjudge
+        with pytest.raises(BadInput, match=r"as loss\(model, batch\).*Contract\(predicts=skerry.Other\(\)\)"):
+            train(site, backward=by(loss), loss=loss)
+        assert site.last() is None
+        shutil.rmtree(tmp_path / "sites")
+        more = f"from {__name__} import OTHER_LOSSES\nloss = OTHER_LOSSES[{name!r}][1]\n" + stating("Other()")
+        site = lone(rows, more)
     assert site.last() is None
     run, _ = train(site, backward=by(loss), loss=loss)
-    assert run._source.gradients().objective.own_loss is loss
-    misleads_scores = loss in [OTHER_LOSSES[each][1] for each in ("scaled inputs", "renumbered labels", "a quantile")]
-    assert ("the contract's split" in site.statuses[-1].problem) if misleads_scores else not site.statuses[-1].problem
+    assert run._source.gradients().objective.own_loss is loss and not site.statuses[-1].problem
+
+
+def test_a_stated_loss_that_is_unlike_a_stated_contract_gets_only_a_warning(lone):
+    loss = OTHER_LOSSES["scaled inputs"][1]
+    with pytest.warns(UserWarning, match="the contract's split"):
+        train(site := lone(more=stating("Classes()")), backward=by(loss), loss=loss)
+    assert "the contract's split" in site.statuses[-1].problem
 
 
 def test_a_stated_loss_that_masks_a_code_is_refused_until_the_contract_says_so(lone):

@@ -7,8 +7,11 @@ import pytest
 import torch
 
 from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.loading import load_task
 from skerry.trainer import jobs
+from tests.fleets import write_fleet
 from tests.tasks.test_valid_pytorch import SITE
 from tests.trainer.lone_site import LoneSite
 
@@ -74,7 +77,8 @@ def test_a_log_in_the_order_of_time_is_shuffled_as_a_whole(tmp_path, monkeypatch
     [
         ("def collate(rows): return torch.utils.data.default_collate(rows)", "must not count on their order"),
         ("Log.__len__ = lambda _: 10**7", "over 2 GB"),
-        ("Log.__len__ = lambda _: 1000", "list(itertools.islice(the_stream, 1000))"),
+        ("Log.__len__ = lambda _: 1000", "list(itertools.islice(the_stream, 100000))"),
+        ("Log.__iter__ = lambda _: zip(X + torch.rand(()), X[:, :1])", "other rows at each reading"),
     ],
 )
 def test_a_stream_that_cannot_be_listed_safely_is_refused_until_the_task_lists_it(tmp_path, change, line):
@@ -83,3 +87,27 @@ def test_a_stream_that_cannot_be_listed_safely_is_refused_until_the_task_lists_i
         load_task(path).site_data(SITE)
     path.write_text(WARMING.replace("return Log()", "return list(Log())") + change)
     assert len(load_task(path).site_data(SITE)) == 20_000
+
+
+SAMPLER = """
+Log.__len__ = lambda _: 512
+Log.__iter__ = lambda _: ((X[at], X[at, :1]) for at in torch.randint(len(X), [512]))
+"""
+
+
+def test_plan_refuses_a_stream_that_draws_a_few_of_its_rows_for_each_reading(tmp_path):
+    (path := tmp_path / "task.py").write_text(WARMING + SAMPLER)
+    fleet, task = load_fleet(write_fleet(tmp_path, 4, run={"task": str(path)})), load_task(path)
+    with pytest.raises(BadInput, match=re.escape("[row for _ in range(64) for row in the_stream]")):
+        check_fleets_rows(fleet, task, task.build_model())
+
+
+@pytest.mark.parametrize(
+    "rows",
+    ["((X[at], X[at, :1]) for at in torch.randperm(len(X)))", "((BUFFER.copy_(x), x[:1]) for x in X)"],
+    ids=["shuffled", "one buffer"],
+)
+def test_a_stream_that_shuffles_itself_or_fills_one_buffer_gives_each_row_once(tmp_path, rows):
+    (path := tmp_path / "task.py").write_text(WARMING + f"BUFFER = torch.zeros(2)\nLog.__iter__ = lambda _: {rows}")
+    features, _ = (task := load_task(path)).site_data(SITE).take(torch.arange(20_000))
+    assert features[:, 0].sort().values.equal(task._module.X[:, 0].sort().values)

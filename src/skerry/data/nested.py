@@ -28,6 +28,12 @@ def with_leaves(nested: Any, others: Iterator[Any]) -> Any:
     return next(others)
 
 
+def copied(nested: Any) -> Any:
+    """With tensors and arrays of its own. A view would keep all that it is a part of alive."""
+    parts = (x.clone() if hasattr(x, "clone") else x.copy() if hasattr(x, "base") else x for x in leaves(nested))
+    return with_leaves(nested, parts)
+
+
 def with_parts(nested: Any, change: Callable[[Any], Any]) -> Any:
     """The same list, tuple, dict or dataclass, with each of its parts changed. Anything else stays as it is."""
     if isinstance(nested, Mapping):

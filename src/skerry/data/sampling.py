@@ -4,11 +4,10 @@ import math
 from typing import Any, cast
 
 import torch
-from torch import Tensor
 from torch.utils.data import TensorDataset
 
 from skerry.data.batches import Data, Rows, row_count, take
-from skerry.data.nested import leaves, with_leaves
+from skerry.data.nested import copied
 from skerry.data.skipping import Guarded
 
 FEWEST_ROWS = 512  # that a site keeps, if it has them
@@ -30,7 +29,7 @@ def sample_of(data: Data, share: float) -> Data:
         copies: Data = TensorDataset(*data.take_all(indexes))
     else:
         found = (_read(data, index) for index in indexes.tolist())
-        copies = cast(Data, [_copied(row) for row in found if not isinstance(row, Exception)])
+        copies = cast(Data, [copied(row) for row in found if not isinstance(row, Exception)])
     sample = Guarded(copies, data.place, data.collate, data.takes_gaps)
     sample.outside = data.outside
     return sample
@@ -42,9 +41,3 @@ def _read(data: Data, index: int) -> Any:
         return data[index]
     except Exception as error:
         return error
-
-
-def _copied(row: Any) -> Any:
-    """A row may be a view, which would keep all rows alive."""
-    parts = (x.clone() if isinstance(x, Tensor) else x.copy() if hasattr(x, "base") else x for x in leaves(row))
-    return with_leaves(row, parts)

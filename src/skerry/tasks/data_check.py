@@ -16,6 +16,7 @@ from torch import Tensor, nn, special
 
 from skerry.data.batches import Data, count_classes, in_order, shuffled, some_rows
 from skerry.data.devices import tolerated
+from skerry.data.streams import UnfitStream
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.tasks.checks.losses import loss_warning
@@ -44,9 +45,14 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
     for index in dict.fromkeys([*tried, *range(count)]):
         if index not in tried and time.monotonic() > until_s:
             break
-        site, far, refusal = fleets_site(fleet, index), None, None
+        site, far = fleets_site(fleet, index), None
+        refusal: BadInput | None = None
         with suppress(BadInput, RunFailed), task.blamed("reading its rows"), random_state_kept():
-            data = task.site_data(site)
+            try:
+                data = task.site_data(site)
+            except UnfitStream as unfit:
+                refusal = unfit
+                raise
             refusal = None if index else _contract_refusal(task, data, site)
             far = far_targets(task, data, until_s)
             codes += [code_problem(task, model, data, site.name)] if index in tried else []

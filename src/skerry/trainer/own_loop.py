@@ -4,6 +4,7 @@ Nothing is learned by watching the loop. Its rows are its loader's dataset, and 
 it gave to `skerry.join`. See journal/stated-loops.md.
 """
 
+import warnings
 from collections.abc import Iterator, Sized
 from functools import cached_property, partial
 from itertools import cycle, islice
@@ -31,12 +32,13 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.checks.losses import loss_warning
 from skerry.tasks.checks.meaning import meaning_refusal
+from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.counting import hiding_rows
 from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.undo import random_state_kept
-from skerry.trainer.initial import site_task
+from skerry.trainer.initial import has_begun, site_task
 from skerry.trainer.private_model import private_model
 from skerry.trainer.scoring import site_info, withholding_of
 from skerry.validation.labels import stated_labels
@@ -139,13 +141,27 @@ class OwnLoop:
                     raise refusal
                 if callable(self._stated_loss) and objective.kind:
                     self.warning = loss_warning(objective, model, some_rows(data, model))
+                if self.warning and not (task.contract.predicts or has_begun(self._bundle)):
+                    raise _unlike_the_task(task, objective)
         except QuotingError as error:
             if isinstance(error.__cause__, OSError):
                 raise
             raise UnfitTraining(f"{shareable(error)}. {_SAME_FORM}") from error
         except BadInput as error:
             raise UnfitTraining(str(error)) from None
+        if self.warning:
+            warnings.warn(f"This loop gave skerry.join a loss, and {self.warning}.", stacklevel=1)
         return objective
+
+
+def _unlike_the_task(task: Task, objective: Objective) -> BadInput:
+    stated = f"predicts=skerry.{(objective.kind or 'other').title()}()"
+    return BadInput(
+        f"The loop's loss does not compare the model's outputs with the labels as {objective.kind}, so the scores "
+        f"would be wrong, and so might the choice of the final model. To be judged by that loss, define it in "
+        f"{task.name} as loss(model, batch), and {line_to_add(task.contract, 'predicts=skerry.Other()')}. If it only "
+        f"mixes or noises the rows, write {stated} instead, and add a split that does the same if it scales them."
+    )
 
 
 def checked_loader(loader: object) -> DataLoader[Any]:
