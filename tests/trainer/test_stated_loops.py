@@ -132,6 +132,16 @@ def test_rows_that_the_task_cannot_take_are_refused(lone, form, line):
         train(site, DataLoader([form(*row) for row in zip(*site.rows, strict=True)], 32), loss="task")
 
 
+def test_a_stated_loss_may_cast_numpys_float64_itself(lone, monkeypatch):
+    def loss(model, batch):
+        return cross_entropy(model(batch[0].float()), batch[1])
+
+    site = lone("x.double(), x[:, :3].argmax(1)")
+    monkeypatch.setattr(site.task, "build_model", site.task._module.build_model)
+    gradients = train(site, backward=by(loss), loss=loss, steps=3)[0]._source.gradients()
+    assert gradients.backward(next(gradients.batches)) > 0 and not site.statuses[-1].problem
+
+
 def test_a_prepared_loader_still_moves_its_batches(lone):
     from accelerate.data_loader import prepare_data_loader
 

@@ -26,6 +26,7 @@ from torch.utils.data import (
 
 from skerry.data.batches import Data, as_data, for_model, row_count, some_rows
 from skerry.data.devices import host_copy, on_host
+from skerry.data.types import BatchTypes
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, QuotingError, shareable
 from skerry.fleet.bundle import Bundle
@@ -134,6 +135,8 @@ class OwnLoop:
         """The scores take the loader's batches apart as they do the task's. A second model is tried on them."""
         task = self.task
         model = host_copy(self._model) if (twin := private_model(self._bundle, task, self._model)) is None else twin
+        if not BatchTypes.on(self._model):  # so that batches are cast for it as they are for the loop's model
+            BatchTypes.detach(model)
         try:
             with task.blamed("running the model on the loader's batches"), on_host(model):
                 objective = task.objective(model, data)
