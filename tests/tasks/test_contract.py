@@ -106,6 +106,8 @@ def loss(model, batch): return model(**batch)["loss"]
     "flags with -1": (GAPS.format(-1), "(predicts=skerry.Flags())"),
     "flags with 9": (GAPS.format(9), "(predicts=skerry.Flags(missing=9))"),
     "flags with -1, and no loss": (GAPS.format(-1) + "del loss", "(predicts=skerry.Flags())"),
+    "weights last, and no loss": (WEIGHTED + "del loss", "(split=lambda batch: (batch[0], batch[1]))"),
+    "classes with -1, and no loss": ("Y = Y.masked_fill(X[:, 1] > 0, -1)", "(predicts=skerry.Classes(missing=-1))"),
     "two outputs": (PAIR, "(outputs=lambda result: result[0])"),
 }
 
@@ -175,6 +177,14 @@ def test_a_loss_that_changes_the_rows_is_not_told_to_state_classes_and_is_doubte
 def test_one_masked_target_is_not_taken_for_a_code_that_stands_for_missing_ones(tmp_path):
     text = "X = X[:64]\n" + MASKED.format("X[:, :1].repeat(1, 2)", "mse_loss") + "OK = torch.arange(64) > 0"
     trained(task_with(tmp_path, text + stating("Quantities()", "split=lambda batch: batch[:2]")), steps=1)
+
+
+@pytest.mark.parametrize("smoothing", [0.0, 0.2])
+def test_torchs_cross_entropy_trains_on_soft_labels_as_they_are_and_is_scored_by_the_likeliest(tmp_path, smoothing):
+    task = task_with(tmp_path, f"Y = (F.one_hot(Y) - {smoothing}).abs()\nloss = nn.CrossEntropyLoss()")
+    model, rows = task.build_model(), task.site_data(SITE)
+    wanted = torch.nn.functional.cross_entropy(model(rows.features), rows.labels)
+    assert task.loss(model, (rows.features, rows.labels)) == wanted and trained(task)[0]["accuracy"] > 95
 
 
 def test_a_split_may_pop_the_labels_that_the_loss_needs(tmp_path):

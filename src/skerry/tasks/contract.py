@@ -84,6 +84,13 @@ def only_pairs(batch: Any) -> tuple[Any, Tensor] | None:
     return None if isinstance(batch, tuple | list) and len(batch) > 2 else targets_last(batch)
 
 
+def likeliest_class(batch: Any) -> tuple[Any, Tensor] | None:
+    """The default beside torch's cross-entropy, which takes floats for the chances of the classes."""
+    if (found := targets_last(batch)) and found[1].is_floating_point() and found[1].shape[1:2] > (1,):
+        return found[0], found[1].argmax(1)
+    return found
+
+
 @dataclass(frozen=True)
 class Contract:
     """A task states it as `CONTRACT = skerry.Contract(...)`. A task of plain `(x, y)` rows needs none.
@@ -112,7 +119,7 @@ class Contract:
 
     @property
     def has_split(self) -> bool:
-        return self.split not in (targets_last, only_pairs)
+        return self.split not in (targets_last, only_pairs, likeliest_class)
 
     @property
     def missing(self) -> float | None:

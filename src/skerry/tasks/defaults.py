@@ -18,9 +18,9 @@ from skerry.data.types import widened
 from skerry.errors import BadInput
 from skerry.formats.lineage import Predicts
 from skerry.formats.plan import Kind
-from skerry.tasks.checks.shapes import shape_refusal
+from skerry.tasks.checks.shapes import inputs_refusal, shape_refusal
 from skerry.tasks.checks.wording import line_to_add
-from skerry.tasks.contract import Classes, Contract
+from skerry.tasks.contract import Classes, Contract, likeliest_class
 from skerry.tasks.objective import Objective, has_class_axis, line_up
 from skerry.tasks.undo import modes_kept, random_state_kept
 
@@ -65,6 +65,8 @@ class Criterion:
         contract, settings = self._stated, getattr(self._given, "keywords", None) or vars(self._given)
         if self._which in _OF_CLASSES and contract.missing is None and settings.get("ignore_index", IGNORED) != IGNORED:
             contract = replace(contract, predicts=Classes(contract.names, missing=settings["ignore_index"]))
+        if self._which in _OF_CLASSES and not contract.has_split:
+            contract = replace(contract, split=likeliest_class)
         implied = _classes_last if self._which in _OF_CLASSES else _logits if self._which in _OF_CHANCES else None
         return replace(contract, outputs=contract.outputs or implied)
 
@@ -110,7 +112,9 @@ def default_kind(
     plain, later = Objective(None, None, contract), iter(batches)
     parts = plain.split(for_model(first := next(later), model))
     with modes_kept(model), random_state_kept(), torch.no_grad(), ranges_checked(model):
-        outputs = parts and contract.scores(parts.run(model.eval()))
+        if refusal := inputs_refusal(contract, parts, model.eval(), place):
+            raise refusal
+        outputs = parts and contract.scores(parts.run(model))
     if refusal := shape_refusal(None, contract, parts, outputs, place):
         raise refusal
     assert parts is not None

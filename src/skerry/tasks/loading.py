@@ -224,6 +224,7 @@ class Task:
             arrays = self._narrowed(given, data) if torch.float64 in types_in(given) else list(given)
         labels = arrays[-1]
         are_classes = self.kind == "classes" and len(arrays) == 2 and not self.contract.has_split
+        are_classes &= self.loss is None or labels.squeeze().ndim < 2  # a loss may take them for chances
         if are_classes and labels.is_floating_point() and labels.equal(labels.round()):
             arrays[1] = labels.long()
         is_same = all(map(is_, arrays, given))

@@ -75,8 +75,9 @@ def unstated_refusal(loss: Loss, contract: Contract, model: nn.Module, batch: An
     line = line_to_add(contract, _predicts(None, _fit(Objective(None, loss, contract), model, batch).missing))
     return BadInput(
         f"{opening} If the outputs are logits of classes or flags, or are meant to equal the targets, write Classes(), "
-        "Flags() or Quantities() in place of Other() below. Only then does skerry score them, and protect rare "
-        f"classes: see docs/contract.md. To be judged by the loss alone, {line}"
+        "Flags() or Quantities() in place of Other() below, with a split unless a row is (x, y). Only then does "
+        f"skerry score them, and protect rare classes: see docs/contract.md. To be judged by the loss alone, "
+        f"{line}"
     )
 
 

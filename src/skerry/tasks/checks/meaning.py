@@ -13,7 +13,7 @@ from skerry.data.devices import ranges_checked
 from skerry.data.nested import leaves
 from skerry.errors import BadInput
 from skerry.tasks.checks.losses import labels_refusal, split_refusal
-from skerry.tasks.checks.shapes import axis_refusal, shape_refusal
+from skerry.tasks.checks.shapes import axis_refusal, inputs_refusal, shape_refusal
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import Parts
 from skerry.tasks.objective import Objective, has_class_axis
@@ -34,6 +34,8 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
         return BadInput(f"{place}: the contract's split changes a tensor in place. Have it return a new one.")
     if parts is None:
         return split_refusal(objective, model, some_rows(data, model), place)
+    if refusal := inputs_refusal(contract, parts, model, place):
+        return refusal
     if refusal := shape_refusal(objective.kind, contract, parts, outputs := _outputs(objective, model, parts), place):
         return refusal
     if objective.kind == "classes" and not (contract.predicts or contract.outputs):
@@ -48,11 +50,14 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
                 "If they are logits all the same, write outputs=lambda result: result. If they are chances, "
                 + line_to_add(contract, f"outputs=lambda result: result.{to_logits}")
             )
-    batch = some_rows(data, model) if objective.kind == "flags" or objective.own_loss else batch
+    batch = some_rows(data, model) if objective.kind != "quantities" or objective.own_loss else batch
     refusal = labels_refusal(objective, model, batch, place)
     if not refusal and objective.kind == "flags" and (objective.targets(batch) > 1).any():
         line = line_to_add(contract, "predicts=skerry.Quantities()")
         return BadInput(f"{place} has labels above 1, but the run takes them for flags. If they are quantities, {line}")
+    if objective.kind == "classes" and not objective.own_loss and (objective.targets(batch) == -1).any():
+        line = line_to_add(contract, "predicts=skerry.Classes(missing=-1)")
+        return BadInput(f"{place} has a label below 0. Number the classes from 0. If -1 is a missing label, {line}")
     return refusal
 
 

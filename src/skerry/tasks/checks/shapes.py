@@ -1,8 +1,9 @@
 """Whether a model's outputs have the shape that the contract gives them."""
 
+import inspect
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
 
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
@@ -56,6 +57,21 @@ def shape_refusal(
     if labels.is_floating_point():
         return BadInput(f"{place} has float labels {shapes}. Make class labels integers, or define loss(model, batch).")
     return BadInput(f"{place} has labels {shapes}. Return one score for each class, or define loss(model, batch).")
+
+
+def inputs_refusal(contract: Contract, parts: Parts | None, model: nn.Module, place: str) -> BadInput | None:
+    """For rows whose tensors are too many to be the model's inputs and the labels."""
+    if parts is None or len(parts.args) < 2 or contract.has_split:
+        return None
+    try:
+        inspect.signature(model.forward).bind(*parts.args)
+    except TypeError:
+        line = line_to_add(contract, "split=lambda batch: (batch[0], batch[1])")
+        return BadInput(
+            f"{place} has {len(parts.args)} tensors before the last, but the model does not take so many. Weights or "
+            f"a mask count only if you define loss(model, batch). If the labels come second, {line}"
+        )
+    return None
 
 
 def axis_refusal(contract: Contract, place: str, shape: list[int]) -> BadInput:
