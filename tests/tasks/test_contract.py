@@ -157,6 +157,7 @@ def test_plan_prints_what_it_took_without_a_contract(tmp_path, text, found):
         ("CONTRACT = skerry.Classes()", r"Write CONTRACT = skerry.Contract\(...\)"),
         (stating("Classes()", "split=lambda batch: (batch[0], batch[1].sub_(1))"), "changes a tensor in place"),
         (OWN_LOSS.replace("batch[1]", "1 - batch[1]") + stating("Classes()"), "towards other labels"),
+        (OWN_LOSS.replace("(batch[0])", "(batch[0] / 30)") + stating("Classes()"), "the loss changes the inputs"),
         (FIRST_IS_OK + stating("Flags()"), "towards other labels"),
         (stating("Other()"), "Define loss"),
     ],
@@ -185,6 +186,19 @@ def test_torchs_cross_entropy_trains_on_soft_labels_as_they_are_and_is_scored_by
     model, rows = task.build_model(), task.site_data(SITE)
     wanted = torch.nn.functional.cross_entropy(model(rows.features), rows.labels)
     assert task.loss(model, (rows.features, rows.labels)) == wanted and trained(task)[0]["accuracy"] > 95
+
+
+@pytest.mark.parametrize(
+    ("inputs", "split"),
+    [
+        ("3 * batch[0] - 1", "(3 * batch[0] - 1, batch[1])"),
+        ("batch[0] + 0.3 * torch.randn_like(batch[0])", "batch"),
+        ("batch[0].bfloat16().float()", "batch"),
+    ],
+)
+def test_a_loss_may_noise_or_round_its_inputs_and_change_them_as_the_split_does(tmp_path, inputs, split):
+    text = OWN_LOSS.replace("(batch[0])", f"({inputs})") + stating("Classes()", f"split=lambda batch: {split}")
+    assert trained(task_with(tmp_path, text))[0]["accuracy"] > 90
 
 
 def test_a_split_may_pop_the_labels_that_the_loss_needs(tmp_path):

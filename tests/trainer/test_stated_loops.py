@@ -301,8 +301,16 @@ def test_another_loss_is_refused_and_the_passes_use_it_once_it_is_stated(lone, t
     assert run._source.gradients().objective.own_loss is loss and not site.statuses[-1].problem
 
 
-def test_a_stated_loss_that_is_unlike_a_stated_contract_gets_only_a_warning(lone):
+def test_a_stated_loss_that_scales_its_inputs_unlike_a_stated_contract_is_refused(lone):
     loss = OTHER_LOSSES["scaled inputs"][1]
+    with pytest.raises(BadInput, match="the loss changes the inputs"):
+        train(lone(more=stating("Classes()")), backward=by(loss), loss=loss)
+
+
+def test_one_that_only_noises_them_gets_a_warning(lone):
+    def loss(model, batch):
+        return cross_entropy(model(batch[0] + 0.3 * torch.randn_like(batch[0])), batch[1])
+
     with pytest.warns(UserWarning, match="the contract's split"):
         train(site := lone(more=stating("Classes()")), backward=by(loss), loss=loss)
     assert "the contract's split" in site.statuses[-1].problem

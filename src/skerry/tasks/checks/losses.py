@@ -27,6 +27,8 @@ from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 STEP = 0.05  # of the targets' spread, by which made-up quantities miss them
 EVEN = 1.5  # times the slope on one side of a target, that the other's may be
 OFFSETS = 0, 3, -3, 1e3, -1e3  # of made-up outputs, at some of which any row that counts has a gradient
+SAME_INPUTS = 0.01  # of their size, which rounding to half precision stays within
+REPEATS = 4  # of a loss, in which one that changes the rows by chance will differ
 ROUGHLY = 1e-5  # of a loss, by which two ways to compute it may differ
 ROUNDING = 1e-8  # of a change in a loss, in float64
 LEAST_TRIED, MOST_WRONG = 16, 0.9  # targets, and the share of them that a loss may go against
@@ -89,7 +91,7 @@ def split_refusal(objective: Objective, model: nn.Module, batch: Any, place: str
 
 
 def labels_refusal(objective: Objective, model: nn.Module, batch: Any, place: str) -> BadInput | None:
-    """The scores would count targets that the loss masks, or that it has plainly renumbered."""
+    """The scores would count targets that the loss masks, or be of rows that it has plainly changed."""
     contract = objective.contract
     found = _fit(objective, model, batch) if objective.own_loss else _Fit()
     if found.missing is not None:
@@ -101,6 +103,14 @@ def labels_refusal(objective: Objective, model: nn.Module, batch: Any, place: st
         return BadInput(
             f"{place}: the loss trains the outputs towards other labels than the contract gives, so the scores would "
             f"be wrong. Have the contract's split change the labels as the loss does, or {line}"
+        )
+    is_doubted = objective.kind and objective.own_loss and contract.predicts and not found.is_like
+    if is_doubted and _prepares_inputs(objective, model, batch):
+        line = line_to_add(contract, _predicts(None))
+        return BadInput(
+            f"{place}: the loss changes the inputs before it calls the model, so the scores would be wrong. Move that "
+            "into the model or the rows, or have the contract's split do the same, as in split=lambda batch: "
+            f"((batch[0] - 128) / 30, batch[1]). To be judged by the loss alone, {line}"
         )
     return None
 
@@ -220,6 +230,30 @@ def _fit(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
         if found == _tried(objective, model, _with_targets(batch, written.targets, written.targets.roll(1, 0))):
             return found
     return _Fit()
+
+
+def _prepares_inputs(objective: Objective, model: nn.Module, batch: Any) -> bool:
+    """Whether the model gets other values than the contract's, and the same ones each time. Noise is no such change."""
+    model, calls = model.model if isinstance(model, Standardized) else model, list[list[Tensor]]()
+
+    def note(_: nn.Module, args: Any, kwargs: Any) -> None:
+        calls.append([each.detach().float().clone() for each in leaves((args, kwargs)) if isinstance(each, Tensor)])
+
+    def are_alike(one: list[Tensor], other: list[Tensor]) -> bool:
+        gaps = ((a - b).abs() > SAME_INPUTS * (b.abs() + b.nan_to_num().std()) for a, b in zip(one, other, strict=True))
+        return not any(each.any() for each in gaps)
+
+    with tolerated(), on_host(), modes_kept(model), buffers_kept(model), random_state_kept():
+        with model.eval().register_forward_pre_hook(note, with_kwargs=True):
+            objective.parts(batch).run(model)
+            for _ in range(REPEATS):
+                objective.loss(
+                    model, with_leaves(batch, (x.clone() if isinstance(x, Tensor) else x for x in leaves(batch)))
+                )
+        stated, first, *later = calls
+        has_shapes = [each.shape for each in first] == [each.shape for each in stated]
+        return has_shapes and all(are_alike(first, each) for each in later) and not are_alike(first, stated)
+    return False
 
 
 def _with_targets(batch: Any, targets: Tensor, others: Tensor) -> Any:
