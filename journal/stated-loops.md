@@ -41,6 +41,18 @@ A loop that adds up losses over several batches before one backward pass cannot 
 Of 18 further loops that descend the task's loss, with transformers, LSTMs, sparse tables, compiling and `Standardized`, one was refused wrongly.
 It drew a random number before its forward pass, so its dropout differed from the copy's. The line `loss="task"` mends that.
 
+## On real nodes
+
+Eight states of a valve over 24 sensors, with mostly two at each site, on seed 5 and crowded cores. The shipped file is scored on fresh rows, where a task reaches 93.8.
+The kills strike one site at its first checkpoint, and another 3 s into the passes.
+
+| Loop | Passes | No fault | Two kills |
+| --- | --- | --- | --- |
+| Plain, with a loader that is sorted by class, at 4 sites | Sketched | 93.4 | 93.1 |
+| Lightning, at 8 sites | Whole | 91.3 and 90.8. On 0.12.0, 90.9 | 93.5 |
+
+Why whole passes gain so little there without a fault, in either release, is not known.
+
 ## A task's stream
 
 A task's `IterableDataset` had a second path through training, both kinds of passes and the seal: batches shuffled within 256 MB, a test of whether it
