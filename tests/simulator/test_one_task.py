@@ -101,6 +101,35 @@ def test_a_site_that_is_updated_too_late_to_train_gives_way_to_those_that_did():
         assert contributors(fleet) == set(range(8)) - {2} and reasons(fleet) == {2: EARLIER_TASK}
 
 
+def test_a_site_that_is_cut_off_until_it_has_frozen_gives_way_too():
+    with fleet_of(8) as (fleet, trouble):
+        trouble.harmed.add(3)
+        come_back = trouble.go_offline(3)
+        give(fleet, MENDED, set(range(8)) - {3})
+        run_to(fleet, "frozen", 3)
+        come_back()
+        assert contributors(fleet) == set(range(8)) - {3} and reasons(fleet) == {3: EARLIER_TASK}
+
+
+def test_a_mend_on_which_few_sites_have_trained_makes_no_model_of_those_alone():
+    with fleet_of(8) as (fleet, trouble):
+        trouble.harmed |= set(range(8))
+        for machine in fleet.machines[2:]:
+            machine.trained_on = FIRST
+        give(fleet, MENDED, range(8))
+        assert contributors(fleet) == set(range(8))
+
+
+def test_a_late_mend_does_not_let_unjudged_readings_in():
+    with fleet_of(8) as (fleet, trouble):
+        trouble.harmed |= set(range(8))
+        for machine in fleet.machines:
+            machine.trained_on = FIRST
+        fleet.machines[3].flaw = Flaw.UNJUDGED
+        give(fleet, MENDED, range(8))
+        assert contributors(fleet) == set(range(8)) - {3}
+
+
 def test_a_saved_contribution_stays_when_the_task_is_mended_and_the_manifest_says_so():
     with fleet_of(8) as (fleet, _):
         run_to(fleet, "cutoff")

@@ -44,8 +44,8 @@ class Flaw(IntEnum):
     """Of a site's weights, from the least to the worst. They are contributed only if no neighbour has better ones."""
 
     NONE = 0
-    UNJUDGED = 1  # its raw readings were never compared with another site's
-    EARLIER_TASK = 2  # none of its steps were on the run's version of the task
+    EARLIER_TASK = 1  # none of its steps were on the run's version of the task
+    UNJUDGED = 2  # its raw readings were never compared with another site's
     BEHIND = 3  # it has heard of a model that was trained for much longer
     NO_WEIGHTS = 4  # that it may contribute
 

@@ -5,16 +5,18 @@ and so does the merge: a mend that has reached few sites must not make a model o
 
 Weights with a `Flaw` are a last resort. Their site asks its neighbours, and contributes only if none has better ones.
 Those are its cell and a site of every other cell. So a fleet in which any site has usable weights gets a model.
+An edit of the task may be harmless, so weights from before it give way only if most neighbours have better ones.
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import replace
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.run_task import STALE
 from skerry.cell.voter import Voter
+from skerry.fleet.cells import majority
 from skerry.formats.manifest import Flaw, Record
 from skerry.formats.messages import AskFlaw, Flawed
 from skerry.merge.learner import Learner, NothingToContribute, Trained
@@ -26,7 +28,8 @@ EARLIER_TASK = "it had trained only on an earlier version of the task"
 class Fitness:
     def __init__(self, context: Context, voter: Voter, learner: Learner) -> None:
         self._context, self._voter, self._learner = context, voter, learner
-        self.flaw: Flaw | None = None  # of this site's weights, once that is known
+        self._flaw: Flaw | None = None  # of this site's weights, once that is known
+        self._frozen: Record | None = None
         self._changed = Signal()
 
     async def freeze(self) -> Trained:
@@ -37,27 +40,42 @@ class Fitness:
                 await self._until_current()
                 digest = task.digest
                 trained = _as_of(await self._learner.freeze(), digest)
-                self.settle(trained.flaw)
-                if trained.flaw and await self._has_better_neighbour(trained.flaw):
+                self._settle(trained.flaw)
+                if trained.flaw and await self._is_outdone(trained.flaw):
                     raise NothingToContribute(trained.doubt)
                 if task.own_digest == task.digest == digest:
                     return trained
         except NothingToContribute:
-            self.settle(Flaw.NO_WEIGHTS if self.flaw is None else self.flaw)
+            self._settle(Flaw.NO_WEIGHTS if self._flaw is None else self._flaw)
             raise
 
-    def settle(self, flaw: Flaw) -> None:
-        self.flaw = flaw
-        self._changed.fire()
+    def note_frozen(self, record: Record) -> None:
+        self._frozen = record
+        self._settle(record.flaw)
+
+    async def review(self, record: Record) -> None:
+        """Raises `NothingToContribute`. A site that was cut off at the cutoff hears of a mend only after it froze."""
+        if (flaw := self._flaw_of(record)) > record.flaw and await self._is_outdone(flaw):
+            raise NothingToContribute(EARLIER_TASK)
 
     async def answer(self, request: AskFlaw) -> Flawed:
         def own() -> Flaw | None:
             if decision := self._voter.decided(self._context.me):
-                return decision.flaw if isinstance(decision, Record) else Flaw.NO_WEIGHTS
-            return self.flaw
+                return self._flaw_of(decision) if isinstance(decision, Record) else Flaw.NO_WEIGHTS
+            return self._flaw_of(self._frozen) if self._frozen else self._flaw
 
         await until(lambda: own() is not None, self._changed, self._voter.changed, timeout_s=request.hold_s)
         return Flawed(own())
+
+    def _settle(self, flaw: Flaw) -> None:
+        self._flaw = flaw
+        self._changed.fire()
+
+    def _flaw_of(self, record: Record) -> Flaw:
+        """By the version that is the run's now."""
+        newest = self._context.task.newest
+        is_earlier = record.task and newest and record.task < newest and record.task.digest != newest.digest
+        return max(record.flaw, Flaw.EARLIER_TASK) if is_earlier else record.flaw
 
     async def _until_current(self) -> None:
         task, voter = self._context.task, self._voter
@@ -66,62 +84,67 @@ class Fitness:
             return len(self._records()) >= sum(not voter.decided(site) for site in self._context.members)
 
         if task.is_stale:
-            self.settle(Flaw.NO_WEIGHTS)
+            self._settle(Flaw.NO_WEIGHTS)
             await until(lambda: not task.is_stale or have_most_stored(), task.changed, voter.changed)
             if task.is_stale:
                 raise NothingToContribute(STALE)
-            self.flaw = None
+            self._flaw = None
 
     def _records(self) -> list[Record]:
         return [each for each in map(self._voter.decided, self._context.members) if isinstance(each, Record)]
 
-    async def _has_better_neighbour(self, flaw: Flaw) -> bool:
-        """Its cell comes first, and mostly has one."""
+    async def _is_outdone(self, flaw: Flaw) -> bool:
+        """Its cell comes first, and mostly settles it."""
         context = self._context
-        members = [site for site in context.members if site != context.me]
-        others = [site for site in context.topology.neighbours(context.me) if site not in members]
-        began_at = now()
-        return await self._is_better_among(members, flaw, began_at) or await self._is_better_among(
-            others, flaw, began_at
-        )
+        neighbours = context.topology.neighbours(context.me)
+        members = [site for site in neighbours if site in context.members]
+        needed, began_at = majority(len(neighbours)) if flaw is Flaw.EARLIER_TASK else 1, now()
+        better = set[int]()
 
-    async def _is_better_among(self, sites: Collection[int], flaw: Flaw, began_at: float) -> bool:
+        def has_enough() -> bool:
+            better.update(record.site for record in self._records() if self._flaw_of(record) < flaw)
+            return len(better) >= needed
+
+        for sites in members, set(neighbours).difference(members):
+            await self._find_better(sites, flaw, began_at, better, has_enough)
+        return has_enough()
+
+    async def _find_better(
+        self, sites: Collection[int], flaw: Flaw, began_at: float, better: set[int], has_enough: Callable[[], bool]
+    ) -> None:
         """A silent site is awaited for as long as its cell would wait for it, but only while this one has a quorum."""
         context, peers, unknown = self._context, self._context.peers, set(sites)
         hold_s = context.patience_s / 2
 
-        async def is_better(site: int) -> bool:
+        async def ask(site: int) -> None:
             answer = await peers.try_ask(site, AskFlaw(hold_s), Flawed, Purpose.DECIDE, hold_s=hold_s)
-            if answer is None or answer.flaw is None:
-                return False
-            unknown.discard(site)
-            return answer.flaw < flaw
+            if answer and answer.flaw is not None:
+                unknown.discard(site)
+                if answer.flaw < flaw:
+                    better.add(site)
 
         def is_awaited(site: int) -> bool:
             limit_s = context.plan.merge.store_deadline_s if peers.is_up(site) else context.grace_s
             return not (site in context.members and self._voter.decided(site)) and now() < began_at + limit_s
 
-        def is_outdone() -> bool:
-            return any(record.flaw < flaw for record in self._records())
-
-        while not is_outdone():
+        while not has_enough():
             if not context.reaches_quorum():
                 await until(context.reaches_quorum, peers.changed)
                 began_at = now()
             due_at = now() + hold_s
-            asks = [asyncio.create_task(is_better(site)) for site in sorted(unknown) if peers.is_up(site)]
+            asks = [asyncio.create_task(ask(site)) for site in sorted(unknown) if peers.is_up(site)]
             try:
-                for ask in asyncio.as_completed(asks):
-                    if await ask:
-                        return True
+                for answered in asyncio.as_completed(asks):
+                    await answered
+                    if has_enough():
+                        return
             finally:
                 for task in asks:
                     task.cancel()
             if context.reaches_quorum() and not any(map(is_awaited, unknown)):
-                return is_outdone()
-            await until(is_outdone, self._voter.changed, timeout_s=due_at - now())
+                return
+            await until(has_enough, self._voter.changed, timeout_s=due_at - now())
             hold_s = min(1.5 * hold_s, max(context.patience_s, context.grace_s / 4))
-        return True
 
 
 def _as_of(trained: Trained, digest: str) -> Trained:

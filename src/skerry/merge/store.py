@@ -56,7 +56,7 @@ class Store:
             record = await self._frozen_earlier() or await self._freeze()
             context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
             self._frozen = record
-            self.fitness.settle(record.flaw)
+            self.fitness.note_frozen(record)
             self._copies.sender.review()
             await race(self._propose(record), self._until_damaged(record))
             self._frozen = None
@@ -108,6 +108,8 @@ class Store:
     async def _propose(self, record: Record) -> None:
         context = self._context
         keepers = await Placement(context, self._voter, self._copies, record, decided=False).run()
+        if record.site == context.me:
+            await self.fitness.review(record)
         context.emit("stored", of=context.name(record.site), keepers=context.names(keepers))
         await self._member.propose(msgspec.structs.replace(record, keepers=keepers))
 
