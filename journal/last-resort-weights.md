@@ -20,7 +20,7 @@ The cause is that a site answered a question about the fleet from its own disk.
 | Ask only the site's own cell | A region that was dark from the start would contribute beside sound cells |
 | **Ask all neighbours, and contribute only if none has better weights** | Chosen |
 
-A site's neighbours are its cell and a site of each other cell. Flaws are ranked: unjudged readings, no step on [the run's task](one-task.md), and being behind.
+A site's neighbours are its cell and a site of each other cell. Flaws are ranked from the least: no step on [the run's task](one-task.md), unjudged readings, and being behind.
 The best rank that is present contributes, so a run in which any site has usable weights has a contributor. Readings that were refused as far from the fleet's never contribute.
 
 Only a site with a flaw asks, and it asks its cell first, so a run without faults sends nothing more than a byte in each decision. The site waits for a silent
@@ -28,3 +28,15 @@ neighbour as long as a cell would, and only while it has a quorum. If the only b
 The manifest marks each such contributor, and `verify` names them.
 
 The rule is the same in a salvage and in any other run. So sites that first meet after the cutoff now make a model, and need no salvage.
+
+## What a second look on real nodes changed
+
+These are single runs of a regression at five sites. Their twin without faults scores an R² of 99.8 on fresh rows.
+
+| The run | At first | Now |
+| --- | --- | --- |
+| A comment was added to the task. One site got it before the cutoff, and the others just after | The average was that one site's model. The others gave way to it | Weights from before a mend give way only to most of their neighbours |
+| A site was cut off, missed a change of the target, and froze before it heard | Its weights went in, and the seal then kept the average for its sake: 96.9 | It compares again before it proposes its contribution, and is excluded |
+| No site met another, and one had a wrong unit | 88.2, and `verify` passed with a note | The same model, and `verify` fails. The site's own rows cannot show the fault |
+
+Unjudged readings first ranked above an earlier task. After a late mend all sites then had the same flaw, so the simulator let an unjudged site in beside sound ones.

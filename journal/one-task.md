@@ -46,7 +46,7 @@ So it waits until half of its cell has stored, as a cell does for a slow member.
 ## Work from before the mend
 
 Discarding it would make the mend of a typing error cost the run, and a new name already does that. So it is kept, and each checkpoint counts its steps on
-earlier versions. A site with no step on the run's version [gives way](last-resort-weights.md) to sites that have some. A stored contribution is never dropped,
+earlier versions. A site with no step on the run's version [gives way](last-resort-weights.md) if most of its neighbours have some. A stored contribution is never dropped,
 and the manifest is computed from the decisions, so it shows a mixture whatever any site knew.
 
 I first let `verify` pass any mended run whose correction had been judged by the new version. Real nodes showed that this was wrong. These are single runs

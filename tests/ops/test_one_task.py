@@ -197,3 +197,40 @@ def task_check(folder, status):
     (check,) = (each for each in verify(folder).promises[0].checks if each.name == "task")
     assert check.status == status
     return check.detail
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a loop that `files` lists is part of the version")
+def test_a_site_whose_unlisted_loop_differs_does_not_train(project):
+    (other := project.folder / "other.py").write_text(OWN_LOOP.read_text().replace("lr=0.05", "lr=0.5"))
+    project.add("training", "steps = 256")
+    project.provision()
+    for name, loop in (("north", OWN_LOOP), ("west", other)):
+        project.start(name, loop)
+        wait_until(lambda name=name: has_joined_or_left(project, name), "the loop")
+    assert not project.events("west", "trainer")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`join` sees the files, and not what was loaded")
+def test_a_loop_that_imported_the_task_before_its_new_bundle_came_does_not_train(project):
+    project.add("training", "steps = 256")
+    project.provision()
+    ship(project, "west")
+    mend(project)
+    copy = f"__import__('shutil').copytree({str(project.out / 'sites/west')!r}, bundle, dirs_exist_ok=True)\n"
+    (loop := project.folder / "loop.py").write_text(OWN_LOOP.read_text().replace("dataset = ", copy + "dataset = "))
+    project.start("west", loop)
+    wait_until(lambda: has_joined_or_left(project, "west"), "the loop")
+    assert not project.events("west", "trainer")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digest covers only the task's files")
+def test_the_range_of_targets_is_part_of_the_version(project):
+    project.provision()
+    first = version(project)
+    project.add("training", 'target_range = "any"')
+    project.provision()
+    assert version(project).digest != first.digest
+
+
+def has_joined_or_left(project, name):
+    return project.processes[name].poll() is not None or project.events(name, "trainer")

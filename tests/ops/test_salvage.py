@@ -152,6 +152,7 @@ def test_sites_that_never_met_are_salvaged_although_their_run_has_no_manifest(pr
     manifest = read_manifest(project.bundle("north").final_path)
     assert [(each.site, each.reason) for each in manifest.excluded] == [("west", "far readings")]
     assert "never compared" in " ".join(notes(manifest))
+    assert "only a last resort" in skerry("verify", project.bundle("north").final_path, status=1)
 
 
 def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):

@@ -188,3 +188,16 @@ def test_sites_with_a_flaw_wait_for_the_only_sound_one_to_restart():
         fleet.run_for(fleet.plan.merge.grace_s / 2)
         start()
         assert contributors(fleet) == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent site is awaited for only a grace period")
+def test_weights_with_a_flaw_stay_out_although_the_only_sound_site_is_away_for_long():
+    with story(8) as (fleet, trouble):
+        trouble.harmed |= set(range(8))
+        for machine in fleet.machines[1:]:
+            machine.flaw = Flaw.BEHIND
+        run_to(fleet, "cutoff")
+        start = trouble.crash(0)
+        fleet.run_for(4 * fleet.plan.merge.grace_s)
+        start()
+        assert contributors(fleet) == {0}

@@ -22,6 +22,7 @@ _RIVALS = {
     "constant": "a constant prediction",
     "parent": "the model that it started from",
     "constraints": "its constraints",
+    "weights": "a model of sound weights",
 }
 
 

@@ -69,6 +69,13 @@ def use_checks(
     return checks
 
 
+def flaw_checks(manifest: Manifest) -> list[Check]:
+    """No score can clear such weights: a site in a wrong unit also judges in that unit. `task_checks` has the rest."""
+    sites = [each.site for each in manifest.contributors if each.flaw in ("unjudged", "behind")]
+    problem = f"the weights of {list_names(sites)} were only a last resort. Test the model on rows that you trust"
+    return [judged(USE, "weights", [problem], "")] if sites else []
+
+
 def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterator[str]:
     """`withheld` are the scores of a run without a seal, whose manifest has none."""
     for label, text in doubts(scores) if (scores := manifest.withheld or withheld) else ():

@@ -27,7 +27,7 @@ from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
 from skerry.verify.task import UNRECORDED, task_checks
 from skerry.verify.units import as_averaged
-from skerry.verify.use import notes, use_checks
+from skerry.verify.use import flaw_checks, notes, use_checks
 from skerry.verify.verdict import Check, Gaps, Kind, Verdict, except_for, judged, listed, unchecked, verdict_of
 
 
@@ -91,7 +91,7 @@ def _verdict(
     )
     suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
     remarks = [*notes(manifest, withheld), *remarks, *suspects]
-    verdict = verdict_of(kind, checks + use, manifest, gaps, remarks)
+    verdict = verdict_of(kind, checks + use + flaw_checks(manifest), manifest, gaps, remarks)
     unjudged = not_judged(card, has_parent=bool(manifest.parent)) if manifest.stage == "final" else ()
     return replace(verdict, scorecard=card, worse=got_worse(card) if card else [], unjudged=[*unjudged])
 
