@@ -11,3 +11,8 @@ smallest cluster that holds them safely has 120 machines of 4 cores, with five s
 
 The run is under way. So far a pass takes 133 s, and the owner of the input layer has not stepped in any of 13 passes, because lots are dealt by
 their count of weights and that layer's gradient has six times the bytes.
+
+## A second question
+
+How long does a pass take on real long links with standing owners, which have only been simulated there? One machine cannot answer that either, for
+the same reasons. The smallest fleet with owners outside the working cell has three full cells, so it takes 100 machines.
