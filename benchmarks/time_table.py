@@ -111,7 +111,7 @@ def phase_rows(run: Run) -> Iterator[Row]:
     lasts = [run.cutoff, *(max(each.values()) for each in ends)]
     average_bytes, passes_bytes = (run.spent(*lasts[n : n + 2]).sent_bytes for n in (0, 1))
     member_bytes = passes_bytes / sum(len(run.times("visit", number)) for number in run.passes)
-    result_bytes = Packets(0).sent_bytes(run.events["result_written"][-1]["bytes"])
+    result_bytes = Packets(0).sent_bytes(run.events["chunks_fetched"][-1]["bytes"])
     hops_s, expected = PASS_ROUND_TRIPS * plan.link.round_trip_s, forecast(plan)
     passes_s, planned_s = (
         passes * (each / run.rate_bytes_s + hops_s) for each in (member_bytes, plan.align.visits.visit_bytes)

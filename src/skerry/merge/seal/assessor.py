@@ -171,4 +171,5 @@ class Assessor:
                 task, scores = self._context.task.digest, await self._learner.score(chunks, adjusts=adjusts)
                 if task == self._context.task.digest:  # or else the next request has it score again
                     self._scores[candidate] = scores
+                    self._context.emit("assessed")
                 self.changed.fire()
