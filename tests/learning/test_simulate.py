@@ -94,3 +94,19 @@ def test_the_module_sweeps_a_task_file(tmp_path):
     done = subprocess.run([sys.executable, "-m", "skerry.learning.simulate", line], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     assert [" | accuracy=" in line for line in done.stdout.splitlines()] == [True, True]
+
+
+def test_a_trial_ends_with_its_sweep(tmp_path):
+    (tmp_path / "task.py").write_text(
+        "import signal\n"
+        "from skerry.workloads.tiny import heldout, site_data\n"
+        "def build_model():\n"
+        "    print('begun', flush=True)\n"
+        "    signal.alarm(600)\n"
+        "    signal.pause()\n"
+    )
+    command = [sys.executable, "-m", "skerry.learning.simulate", f"task={tmp_path}/task.py"]
+    sweep = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    assert sweep.stdout.readline() == "begun\n"
+    sweep.terminate()
+    sweep.communicate(timeout=60)  # which returns once no process holds the pipe

@@ -3,6 +3,8 @@
 import argparse
 import itertools
 import multiprocessing
+import os
+import signal
 import sys
 import traceback
 from collections.abc import Iterator, Mapping
@@ -16,6 +18,7 @@ from skerry.errors import BadInput
 from skerry.learning.simulate.fleet import use_one_core
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Trial
+from skerry.linux import follow_parent
 
 
 def grid(line: str) -> Iterator[dict[str, str]]:
@@ -55,7 +58,7 @@ def main() -> None:
     except (BadInput, OSError) as error:
         parser.error(str(error))
     failed = False
-    with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn"), use_one_core) as pool:
+    with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn"), _start, (os.getpid(),)) as pool:
         running = {pool.submit(run, trial): settings for trial, settings in zip(trials, chosen, strict=True)}
         for done in as_completed(running):
             if error_raised := done.exception():
@@ -67,6 +70,12 @@ def main() -> None:
                 outcome = _line({name: f"{value:.4g}" for name, value in done.result().items()})
             print(f"{_line(running[done])} | {outcome}", flush=True)
     sys.exit(failed)
+
+
+def _start(parent: int) -> None:
+    """A trial that outlived its sweep would go on writing to the cache that the next sweep resumes from."""
+    follow_parent(parent, signal.SIGKILL)
+    use_one_core()
 
 
 def _line(values: Mapping[str, str]) -> str:
