@@ -1,16 +1,108 @@
-# The gap against the model's size (bug 122)
+# The gap against the model's size (bugs 122 and 135)
+
+**Decision:** members [choose their rows](chosen-rows.md), which ships. [Shifts](shifts.md) should be built next. Matrices [stay whole](whole-matrices.md).
+**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in NASKS more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
+
+## The problem
+
+An earlier study, on a copy of the step, found that rounding costs 1.5 points at 1M parameters, 2.8 at 4M and 3.5 at 10M. Shifts and chosen rows together took its model of 4M from 95.1 to 97.7.
+Those were single runs without wrong labels, on a copy, so each had to be confirmed by itself.
+
+## On the shipped code
+
+```sh
+python -m skerry.learning.simulate "task=gearbox sites=600 seed=811 budget=5 hours=72 train=false method=none align.dead=0.05 \
+    align.bfloat16=true split.visit_rows=128 whole.fits=false cache=FOLDER whole.pool=1,6 whole.shifts.width=0,4"
+```
+
+The model has 1.1M parameters, and was tuned at 0.6M on another seed. Members take 128 rows, since that is as few for the task's size as they will have time for at 50M. With all their rows, this workload scores 98.6.
+Without gossip the plan allows the passes only 3.1 models, for 3.8. Each figure is one run, made before standing owners and the step for any architecture. The baseline of seed 701 is 99.66.
+
+| | Accuracy | Passes | Models sent |
+| --- | --- | --- | --- |
+| Neither | 94.19 | 661 | 2.89 |
+SHIPPEDROWS
+
+## Half the bytes
+
+Half the budget is far less than half the passes, since gossip, the commit, the seal and the reserves shrink little. For `gearbox` at 600 sites, with gossip, the planner gives:
+
+| Budget | Cell | Models for visits | Bits of a visit | Passes | Gradients |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 33 | 3.79 | 2.74 | 756 | 25,200 |
+| 2.5 | 16 | 1.41 | 3.22 | 444 | 7,200 |
+
+Small cells cost more for each visit, since what a pass costs its owners is shared among fewer members. In the twin, which counts only gradients and changes:
+
+| `gearbox` at 0.6M, with the same rows in a pass | Models | Score |
+| --- | --- | --- |
+| 800 passes of 30 members | 2.30 | 96.45 |
+| 400 passes of 30, at a higher rate | 1.14 | 94.91 |
+| 560 passes of 30 in shifts of 3, with 0.52 bits up and 0.79 down | 1.14 | 95.29 |
+| 780 passes of 20 in shifts of 3, with 0.56 bits up and 0.82 down | 1.12 | 95.68 |
+| **800 passes of 15, in shifts of 5** | 1.13 | 95.86 |
+| **The same with chosen rows** | 1.12 | **97.16** |
+HALFROWS
+
+So fewer members are the best way to save bytes, and fewer passes the worst. HALFTEXT
+
+## What gained nothing
+
+At 0.6M in the twin. [Shifts](shifts.md#rivals-that-need-no-new-order-of-cells) has the ideas for views.
+
+| Idea | Score | Without it |
+| --- | --- | --- |
+| Factors between shared whitenings of the strongest eighth of directions | 96.63 | 96.83 |
+| A member subtracts 0.3 of its last message, which its owner adds again | 96.66 | 96.83 |
+| Steps are shortened along the inputs that dominate past totals: `gearbox`; `wakes` | 96.44; 93.19 | 96.46; 93.65 |
+
+The first two are no fair trial, since factors cost `gearbox` only 0.1 at this size. They cost 1.7 at 4M in the earlier study. A member's rows grow with the square of the width, and its factors only with the width.
+So try both again at 10M. `experiments/size/large.txt` has the lines.
+
+## The twin
+
+`experiments/size` is a copy of whole passes in torch, which draws its own rows, so that a GPU can take an MLP or a transformer to 50M. It also trains the baselines, with Muon or AdamW. `results.txt` there has every run.
+**It has never run on a GPU,** and its transformer and its baselines have only been started.
+
+- On random matrices of three spectra, its factors leave out 40.2, 8.8 and 1.35% of the energy, where the shipped ones leave 39.9, 8.6 and 1.29%. Its entropies are 1 to 2% below their bytes.
+- Its scores were not checked against the shipped code at equal settings. It makes 800 passes with a fixed decay, and rounds neither states nor small tensors. Compare its figures only with each other.
+
+## The learning simulator
+
+A pass of 33 members at 1.1M parameters and 128 rows takes 3.3 s on one core. A profile gave:
+
+| Part | Share |
+| --- | --- |
+| Fits, by which contradicting sites are found | 33% |
+| Members' factors and their range coding | 28% |
+| Owners: decoding, the step and the states | 18% |
+| **Gradients** | **11%** |
+| Withheld losses, views and the rest | 10% |
+
+No one part is the bottleneck. `whole.fits=false` drops the first. Over a third of a fit is a forward pass that only checks its rows, which could go. The coding is the shipped arithmetic, on matrices too small to keep a core busy.
+**So the simulator is still several times its floor.** A run takes about 45 core-minutes and 4.5 GB, of which 2.7 are members' error feedback. That would be 120 GB at 50M. Shifts would let resting cells drop theirs, as the twin's do.
+With `cache`, it saves the passes twenty times, and a stopped trial goes on as if every site had restarted. It does not spread over machines.
+
+## What to do next
+
+1. Run `python -m experiments.size.twin experiments/size/large.txt` on a GPU. It has each idea by itself at 10M, both models, the baselines, and 50M.
+2. Build [shifts](shifts.md#what-to-build).
+3. Let the planner choose cells of about 16 when the bytes buy under 600 passes, and cut what a pass costs its owners and standbys. Then shrink the budget's fixed parts, which take 1.1 of 2.5 models.
+4. Steer the decay sooner. With few rows, the shipped rule left it at its least until a third of the passes were over. The twin's fixed decay of 5 gained 1.2 over one of 2 in the earlier study.
+
+## Before: larger blocks (bug 122)
 
 **Decision:** a large model is cut into blocks of up to 1,024 rows and columns, for 512, where that costs no pass and leaves four owners. Models of about 1M are planned as before.
 **This is confirmed only on scaled-down models.** Nothing of 10M or 50M has been scored with it, since no GPU could be had. Bug 122 stays open.
 
-## The problem
+### The problem
 
 `large_gearbox` (9.7M) scored 87.9 on 600 real nodes, where `gearbox` (1.1M) scores 97 to 98.6. An earlier study, which was not kept, found that exact gradients do as well at 4M as at 1M.
 It also found that more rows in a pass help a little: 31.6 for 26.1 after a tenth of the passes. So a pass takes a row for each 1,024 weights.
 
 A matrix of the small model is one block. One of the large model is six, and of a model of 50M about 28. Each block sends its own directions, though its neighbours have the same ones.
 
-## What was tried
+### What was tried
 
 Small blocks in a small model show the same loss at a fraction of the work. Each figure is one run of `python -m experiments.whole.size` on seed 1: 600 sites, 800 passes and rounded views.
 `experiments/whole/size.txt` has the lines. Bits are entropies for each weight of a gradient, and are 0.76 to 0.80 unless given.
@@ -31,7 +123,7 @@ Small blocks in a small model show the same loss at a fraction of the work. Each
 - Rounding the rest wins back less, gains nothing on a whole matrix, and loses next to nothing as blocks shrink. It is not shipped.
 - The guess that plain rounding would beat factors held only for cut matrices, and on more bits.
 
-## Which side
+### Which side
 
 For 600 sites at 2 Mbit/s in 72 hours, on 5 models, the planner gives:
 
@@ -46,11 +138,3 @@ For 600 sites at 2 Mbit/s in 72 hours, on 5 models, the planner gives:
 Coding took no longer for each weight: 51 ns for 81 at a member, and 1.6 s for four times 0.47 at an owner, in one run on a busy core.
 
 **Test.** `test_wide_matrices_are_cut_into_the_largest_blocks_that_cost_no_passes`.
-
-## Left to do
-
-- Score 10M with both sides, and give it a baseline. Even whole matrices ended lower at width 256 than at 128, so the cut may not be the only cause.
-- A matrix of a model of 50M is still 8 blocks. Rounding the rest of such blocks gained 0.3 and 0.7 above.
-- A small model in a hurry gets blocks of 256 or 128 for 30% more visits. By the table, that may lose more than it gains.
-- A baseline at 10M is about 19 PFLOP, and its passes 13. That is over ten core-hours each in bfloat16, and a second round of asking for a GPU got none.
-  `test_a_gradient_in_eight_blocks_arrives_nearly_as_well_as_in_one` is expected to fail: the factors of eight blocks leave out 2.8 times the energy that those of one do.

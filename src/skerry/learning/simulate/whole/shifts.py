@@ -28,8 +28,7 @@ class Rota:
     def __init__(self, settings: Shifts, cells: int) -> None:
         self._settings, self._cells, self._turns = settings, cells, deque[Turn]()
         self._is_wide = not 0 < settings.width <= cells // 2
-        self._joined: dict[int, Loss] = {}  # by site: its withheld loss in the first visit of its shift
-        self._ratios: list[float] = []  # of that to the loss in the last, for each cell of this round
+        self._joined, self._left = list[float](), list[float]()  # the logarithms of this round's losses, by cell
         self.rounds, self.forgetting = 0, 0.0
 
     def next_turn(self, progress: float, visits_left: int) -> Turn:
@@ -40,18 +39,16 @@ class Rota:
 
     def note(self, turn: Turn, losses: Mapping[int, Loss]) -> None:
         """Members' withheld losses at the view of this turn."""
-        if turn.joins:
-            self._joined |= losses
-        elif turn.leaves:
-            pairs = each_bounded({site: (self._joined.pop(site, Loss()), loss) for site, loss in losses.items()})
-            joined, left = (sum(pair[at].sum for pair in pairs.values()) for at in (0, 1))
-            if joined > 0 and left > 0:
-                self._ratios.append(math.log(joined / left))
+        bounded = [loss for loss, _ in each_bounded({site: (loss, loss) for site, loss in losses.items()}).values()]
+        if (turn.joins or turn.leaves) and (total := sum(each.sum for each in bounded)) > 0:
+            (self._joined if turn.joins else self._left).append(math.log(total / sum(each.rows for each in bounded)))
 
     def _round(self, stay: int) -> list[Turn]:
         settings, cells = self._settings, self._cells
-        if later := self._ratios[settings.width * (self.rounds == 1) :]:  # the first shift learns what all need
-            self.forgetting, self._ratios = max(self.forgetting, math.exp(fmean(later))), []
+        # Each shift joins as the one before it leaves, so what the model learns meanwhile does not count.
+        if (joined := self._joined[settings.width :]) and (left := self._left[: -settings.width]):
+            self.forgetting = max(self.forgetting, math.exp(fmean(joined) - fmean(left)))
+        self._joined, self._left = [], []
         was_wide = self._is_wide
         self._is_wide |= stay < FEWEST_LAPS or self.forgetting > settings.most_forgetting
         if self._is_wide:
