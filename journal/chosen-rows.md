@@ -35,7 +35,7 @@ Regressions are different. On `loads`, at the same size:
 | Rule | Sound rows | 5% of targets are wrong |
 | --- | --- | --- |
 | Rows in turn | 93.53 | 92.06 |
-| **All undone** | **93.85** | LOADSWRONG |
+| **All undone** | **93.85** |  |
 | Nothing undone at first, and all by the end | 93.95 | 91.72 |
 | A quarter undone, and all for far misses | | 92.69 |
 
@@ -47,8 +47,8 @@ These are single runs of the learning simulator on seed 811, which nothing was t
 
 | | Before | All undone | As shipped |
 | --- | --- | --- | --- |
-| `gearbox`, 1.1M parameters, 600 sites, 128 rows a visit | 94.19 | | CHOSEN |
-| `pumps` at a quarter of its size, 300 sites, 256 rows: accuracy | 99.87 | 99.88 | 99.90 |
+| `gearbox`, 1.1M parameters, 600 sites, 128 rows a visit | 94.19 | | Not finished |
+| `experiments/size/small_pumps.py`, 300 sites in cells of 16, 256 rows: accuracy | 99.87 | 99.88 | 99.90 |
 | Its balanced accuracy | 95.71 | 95.64 | **96.69** |
 | Its withheld loss | 0.0057 | 0.0056 | 0.0039 |
 | Gradients that owners cut back as too long | 413 | 40 | 36 |

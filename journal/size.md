@@ -1,7 +1,7 @@
 # The gap against the model's size (bugs 122 and 135)
 
 **Decision:** members [choose their rows](chosen-rows.md), which ships. [Shifts](shifts.md) should be built next. Matrices [stay whole](whole-matrices.md).
-**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in NASKS more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
+**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in five more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
 
 ## The problem
 
@@ -21,7 +21,7 @@ Without gossip the plan allows the passes only 3.1 models, for 3.8. Each figure 
 | | Accuracy | Passes | Models sent |
 | --- | --- | --- | --- |
 | Neither | 94.19 | 661 | 2.89 |
-SHIPPEDROWS
+| Shifts of 4, ended after one round by [a false alarm](shifts.md#on-the-shipped-code) | 94.27 | 650 | 2.88 |
 
 ## Half the bytes
 
@@ -42,9 +42,12 @@ Small cells cost more for each visit, since what a pass costs its owners is shar
 | 780 passes of 20 in shifts of 3, with 0.56 bits up and 0.82 down | 1.12 | 95.68 |
 | **800 passes of 15, in shifts of 5** | 1.13 | 95.86 |
 | **The same with chosen rows** | 1.12 | **97.16** |
-HALFROWS
+| The same in 560 passes, which is about what a budget of 2.5 leaves | 0.79 | 94.59 |
+| `wakes`: 800 passes of 30 members | 2.28 | 92.53 |
+| `wakes`: 800 passes of 15, in shifts of 5 | 1.13 | 91.85 |
 
-So fewer members are the best way to save bytes, and fewer passes the worst. HALFTEXT
+So fewer members are the best way to save bytes, and fewer passes the worst. Half of the passes' bytes cost 0.6 or 0.7, and chosen rows more than win that back where sites have rows to spare.
+**Half of the budget does not yet buy today's accuracy,** since it leaves the passes a third of their bytes.
 
 ## What gained nothing
 

@@ -3,8 +3,9 @@
     python -m experiments.size.twin "width=512 shift=5 pool=6" "task=wakes up=0" FILE_OF_SUCH_LINES
 
 It has the shipped step, factors and views. It has no packets, gossip, seal or rounded states, its decay is fixed,
-small tensors are exact, and its bits are entropies. Lines that the file RESULTS has are skipped, and several
-processes that are given the same lines share them.
+small tensors are exact, and its bits are entropies. Lines that the file $RESULTS has are skipped, and several
+processes that are given the same lines share them. The folder $ROWS keeps rows, and which lines were begun: remove
+its `claims` to run a stopped line again.
 """
 
 import hashlib
