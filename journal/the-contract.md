@@ -29,7 +29,8 @@ Guessing is left in `tasks/checks/`, where it can only refuse or warn. It tries 
 contract that suits it. That matters, since a generic `Classes()` would be the wrong line for a loss that shifts its
 labels, and `Quantities()` for one that masks a code.
 
-`tests/test_rules.py` holds the code to this, and lists the files that still watch something.
+`tests/test_rules.py` holds the code to this, lists the files that still watch something, and gives each folder a ceiling
+of lines.
 
 ## Options
 
@@ -54,3 +55,15 @@ weight decay did not. The gradient of a root in raw units is that of the squared
 by the root mean square of the spreads. Dividing by just that gives the gradient of standardised targets, also where
 their spreads differ. An own loop with Adam and weight decay went from an R² of 88.5 to 98.1.
 Recognising the root is still a guess, which stated ranges will remove.
+
+## What is left
+
+The change did not make the source smaller. The watching that went was replaced by the contract, its defaults, and about
+500 lines of checks that word the refusals. The large deletions depend on steps that were not taken:
+
+- `tasks/scaling/targets.py` still watches a regression's loss, to find the targets of its last layer. It no longer
+  watches a classifier's, where it took a margin on the logits for a target. Stated ranges will remove it.
+- `tasks/own_losses.py`, `trainer/proof.py` and `tasks/data_check.py` still take a batch's last tensor for its targets
+  when they try the scales.
+- `validation/structure.py` still guesses the labels of a task that has no `split`, or predicts `Other()`.
+- A stated `Quantities()` whose loss converts the targets gets only a warning.

@@ -37,6 +37,32 @@ MAY_WATCH = {
     "tasks/scaling/targets.py": "it still finds the targets of a last layer, until ranges are stated",
     "learning/retention/codes.py": "it still finds a model's codes, until real rows are kept",
 }
+CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in the journal what could not be deleted
+    "budget": 900,
+    "cell": 1400,
+    "cli": 1800,
+    "daemon": 4200,
+    "data": 4800,
+    "fleet": 2000,
+    "formats": 4300,
+    "frameworks": 600,
+    "learning": 12000,
+    "merge": 12500,
+    "net": 4500,
+    "ops": 4500,
+    "planning": 2200,
+    "rehearsal": 3400,
+    "report": 700,
+    "storage": 700,
+    "tasks": 6200,
+    "tasks/checks": 700,
+    "tensors": 2200,
+    "trainer": 6400,
+    "validation": 1900,
+    "verify": 2400,
+    "whole": 2400,
+    "workloads": 1800,
+}
 
 
 @cache
@@ -109,3 +135,9 @@ def test_nothing_imports_what_a_check_has_guessed():
         return is_of_checks and any(each.name.startswith("_") for each in node.names)
 
     assert breaches(imports_a_guess, ["tasks/checks/"]) == []
+
+
+def test_no_folder_outgrows_its_ceiling():
+    folders = {path.parent.name for path in SOURCE.glob("*/__init__.py")} | CEILINGS.keys()
+    lines = {name: sum(path.read_text().count("\n") for path in (SOURCE / name).rglob("*.py")) for name in folders}
+    assert {name: count for name, count in lines.items() if count > CEILINGS.get(name, 0)} == {}
