@@ -91,7 +91,6 @@ def test_no_checkpoint_passes_for_sound_with_raw_readings_that_nobody_has_judged
     bundle.state_dir.mkdir()
     model = build_model(bundle, site_task(bundle))
     trainee = Trainee(bundle.plan, model, torch.optim.SGD(model.parameters()), 400, {}, lambda: initial_weights(bundle))
-    trainee.size.rows = None  # as for a task, whose rows have been counted
     trainee.mixer.resume(0.0)
     for trainee.steps in range(1, steps + 1):
         model(1e6 + 1e5 * torch.randn(32, 3))
