@@ -166,6 +166,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
     until_told = ", and until its neighbours have the result" if plan.merge.stays_until_told else ""
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
+    silence_s = max(plan.merge.grace_s, (align and align.visits and align.visits.absence_s) or 0)
     facts = [
         ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
         ("Rows", rows),
@@ -178,7 +179,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         *([("Gradient", gradient)] if gradient else []),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
         *([("", f"the average comes first, in {commit}")] if plan.align else []),
-        ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),
+        ("Exclusion", f"after {format_duration(silence_s)} of silence in the commit"),
         ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers{until_told}"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
         ("Survives", f"{expected.failures_survived} down in each cell; more only while no other member restarts"),
