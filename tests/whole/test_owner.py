@@ -8,6 +8,7 @@ import pytest
 from skerry.formats.whole import CodingSettings, WholeSettings
 from skerry.whole import gradients, owner, totals, wire
 from skerry.whole.blocks import cut, spread
+from skerry.whole.parts import Part, joined
 from skerry.whole.rounding import Rounded, spacing_for
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
@@ -238,3 +239,14 @@ def test_a_rounded_total_steps_nearly_as_the_exact_one_also_in_its_weak_directio
     assert (
         8 * len(message) < (SETTINGS.coding.momentum_bits + 0.3) * BLOCK.size + math.log2(BLOCK.fineness) * BLOCK.size
     )
+
+
+@pytest.mark.parametrize("block", KINDS)
+@pytest.mark.parametrize("size", [0, 1e-30, 1e-12, 1e12, 1e15])
+@pytest.mark.parametrize("share", [1e-3, 100])
+def test_no_gradient_that_a_member_can_send_stops_an_owner_or_its_standby(block, size, share):
+    part = Part(0, [block], SETTINGS)
+    gradients = {member: joined([write(block, size * noise(member, block.shape) / 2)]) for member in range(3)}
+    total = part.total(gradients, Steering(Pace(1.0), shares=dict.fromkeys(gradients, share)))
+    (state,) = part.states(part.step(b"", total))
+    assert np.isfinite(state.weights).all()

@@ -3,6 +3,8 @@
 The owner steps with the rounded total too, so the two keep the same state.
 """
 
+import numpy as np
+
 from skerry.formats.whole import CodingSettings
 from skerry.tensors.addends import Values
 from skerry.whole import rounding, wire
@@ -14,6 +16,7 @@ from skerry.whole.states import FINEST_BITS, cube, cube_root
 def write(block: Block, total: Values, coding: CodingSettings) -> bytes:
     """Matrices and tables are rounded like their momentum. The rest is small, and of very unequal sizes."""
     bits = coding.momentum_bits if block.kind in ("matrix", "table") else FINEST_BITS
+    total = total / np.float32(max(1.0, float(np.abs(total).max()) / rounding.LARGEST))  # which a reader would refuse
     values = cube_root(total) if block.kind == "matrix" else total
     rounded = Rounded.of(values, spacing_for(bits) / block.fineness, by_row=block.kind != "matrix")
     return wire.pack(_label(block), *rounded.arrays)

@@ -93,9 +93,8 @@ class Calls:
         asking = asyncio.create_task(self._ask(peer, request, int(size_bytes), {} if begun is None else begun))
         try:
             limits = [self._until_stuck()] if size_bytes else []
-            limits += (
-                [self._until_given_up(peer, away_s, is_due)] if peer != self._context.me and away_s < math.inf else []
-            )
+            if peer != self._context.me and away_s < math.inf:
+                limits.append(self._until_given_up(peer, away_s, is_due))
             await race(asyncio.wait([asking]), *limits)
         finally:
             self._asking[peer] -= 1

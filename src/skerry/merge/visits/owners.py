@@ -80,9 +80,8 @@ class Duty:
             if self._before:
                 await asyncio.wait([self._before.stepped])
             owner = None if self.is_owner or not self._setting.plan.is_standing else self._owners[0]
-            return len(await self._setting.catch_up(self._baton, self.parts, must=False, owner=owner)) == len(
-                self.parts
-            )
+            states = await self._setting.catch_up(self._baton, self.parts, must=False, owner=owner)
+            return len(states) == len(self.parts)
 
         self._catching_up = self._catching_up or self._tasks.spawn(catch_up())
         return self._catching_up
@@ -154,10 +153,8 @@ class Duty:
                     return
                 if self._context.account.ledger.align_room <= owed_bytes(setting.plan, self.share):
                     return
-                may_yield = (
-                    turn < MOST_TURNS - 1 and (self.is_owner or now() < self._due_at) and setting.plan.is_standing
-                )
-                if await self._lead(other if may_yield else None):
+                may_yield = turn < MOST_TURNS - 1 and (self.is_owner or now() < self._due_at)
+                if await self._lead(other if may_yield and setting.plan.is_standing else None):
                     return
                 self._is_overtaken |= now() > self._due_at
         finally:
