@@ -82,6 +82,11 @@ def test_members_run_out_together_and_a_poor_one_lasts_too(sizes, away):
     assert fleet.left.total() < (0.16 if sizes is ONE else 0.03) * at_first  # owning all costs a quarter of the bytes
 
 
+def test_no_owner_gets_two_large_parts_while_members_are_idle():
+    sizes = [3_000_000, *[2_400_000] * 20, 600_000]
+    assert max(sum(sizes[part] for part in lot.parts) for lot in Fleet(sizes).visit()) == 3_000_000
+
+
 def test_a_standby_is_of_another_cell_and_region_and_seats_are_spread_over_the_cells():
     fleet = Fleet(HALVES, cells=8, is_standing=True)
     pairs = [lot.owners for lot in fleet.run(16)]

@@ -316,7 +316,7 @@ def test_a_fault_that_heals_costs_no_passes(whole, seed):
 
 
 def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step():
-    with fleet_of(True, 2, parts=1) as (fleet, trouble):
+    with fleet_of(True, 2, parts=1, is_standing=False) as (fleet, trouble):
         make_passes(fleet, 4)
         fleet.run_for(5)
         fleet.timeline.after(6, trouble.pause(fleet.events("visit_stepped")[-1].site))

@@ -6,7 +6,6 @@ has spent most of its bytes. It then goes to a member of the visiting cell, sinc
 The two sites of a lot are of different cells, and if possible of different regions, so that few faults take both.
 """
 
-import math
 from collections import Counter
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
@@ -28,6 +27,7 @@ SWAPPING = 0.7  # an owner trades places once its bytes would last for less than
 RETIRING = 0.2  # and either gives its seat to a member, by the same measure
 OTHER_REGION = 0.3  # a member of another region is preferred, unless its bytes would last for less than this share
 POORER = 0.85  # a cell that can afford less than this share of the visiting cell's visits hands on its extra seats
+HEAVIER = 1.3  # than the largest part: a lot may be, so that small parts need no owners of their own
 EARLY_LAPS = 2  # in which views are still cheap to fetch, so any cell hands on its extra seats
 MISSED_CALLS = 3  # in a row, by which a site loses its seats
 
@@ -46,12 +46,21 @@ class Dealer:
 
     @cached_property
     def parts(self) -> list[Sites]:
-        """Those of each lot: the fewest lots that the members of one cell could own as quickly."""
-        sizes, large = self.sizes, round(sum(self.sizes) / max(self.sizes))
-        lots: list[list[int]] = [[] for _ in range(math.ceil(large / math.ceil(large / self.topology.columns)))]
-        for part in sorted(range(len(sizes)), key=lambda part: -sizes[part]):
-            min(lots, key=lambda lot: sum(sizes[each] for each in lot)).append(part)
-        return [tuple(sorted(lot)) for lot in lots]
+        """Those of each lot: the fewest lots that the members of one cell could own about as quickly."""
+        sizes, most = self.sizes, min(len(self.sizes), self.topology.columns)
+
+        def load(lot: Sequence[int]) -> int:
+            return sum(sizes[part] for part in lot)
+
+        def packed(count: int) -> list[Sites]:
+            lots: list[list[int]] = [[] for _ in range(count)]
+            for part in sorted(range(len(sizes)), key=lambda part: -sizes[part]):
+                min(lots, key=load).append(part)
+            return [tuple(sorted(lot)) for lot in lots]
+
+        limit = (HEAVIER if len(sizes) <= most else 1) * max(map(load, packed(most)))
+        counts = range(min(most, max(1, int(sum(sizes) / limit))), most + 1)
+        return next(lots for lots in map(packed, counts) if max(map(load, lots)) <= limit)
 
     def lots(
         self, baton: Baton, cell: int, spares: Mapping[int, float], senders: Sequence[int], unfit: Container[int] = ()
