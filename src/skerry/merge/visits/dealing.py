@@ -16,7 +16,8 @@ from skerry.formats.visits import CHANGES_KEPT, Lineage, VisitPlan
 SOURCES = 2
 MOST_LOAD = 1.3  # of a member, against the median's, since a visit takes as long as its busiest link
 TOLERANCE = 0.25  # of the mean load. An owner with no more than this above its share needs no relays
-ACK_SHARE = 0.03
+ACK_SHARE, PACKETS = 0.03, 1.15
+CALLS_BYTES, OTHER_CALLS = 1000, 3  # a member's calls for one lot, and what its others cost against those
 STATE_MARGIN = 1.25  # the last states are the most precise, and an owner must be able to pass its own on
 
 
@@ -61,6 +62,11 @@ def unusable_bytes(plan: VisitPlan, sizes: Sequence[int], members: int) -> float
 def owning_bytes(plan: VisitPlan, takers: int) -> float:
     """What a site must have in order to own the whole model for one more visit, and then hand it on."""
     return owed_bytes(plan, 1) + plan.total_bytes + _copies_bytes(plan, takers)
+
+
+def sending_bytes(plan: VisitPlan, lots: int) -> float:
+    """What a visit costs a member that only sends its gradient, with some to spare."""
+    return PACKETS * plan.gradient_bytes + (lots + OTHER_CALLS) * CALLS_BYTES
 
 
 def owed_bytes(plan: VisitPlan, share: float) -> float:

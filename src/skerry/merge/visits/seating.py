@@ -20,11 +20,12 @@ from skerry.formats.plan import SitePlan
 from skerry.formats.visit_messages import Baton, Course, Lot
 from skerry.formats.visits import VisitPlan
 from skerry.merge.visits.course import visits_left
-from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes
+from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes, sending_bytes
 from skerry.merge.visits.states import newest_holder
 
 SWAPPING = 0.7  # an owner trades places once its bytes would last for less than this share of its standby's time
 RETIRING = 0.2  # and either gives its seat to a member, by the same measure
+LEAST_LEFT = 0.05  # of a site's bytes, so that sites can be compared even if all are short
 OTHER_REGION = 0.3  # a member of another region is preferred, unless its bytes would last for less than this share
 POORER = 0.85  # a cell that can afford less than this share of the visiting cell's visits hands on its extra seats
 HEAVIER = 1.3  # than the largest part: a lot may be, so that small parts need no owners of their own
@@ -68,15 +69,14 @@ class Dealer:
         """None, unless each has an owner. `spares` has the members and seated sites that may own and relay."""
         plan, course, cell_of, cells = self.plan, baton.course, self.topology.cell_of, len(self.topology.cells)
         rates = {site: self.sites[site].up_bytes_s for site in spares}
-        free = means(plan, spares, min(fmean(course.affords), visits_left(plan, course) / cells))
-        free = {site: each * min(1.0, rates[site] / median(rates.values())) for site, each in free.items()}
+        laps, usual_bytes_s = min(fmean(course.affords), visits_left(plan, course) / cells), median(rates.values())
+        free = {site: each * min(1.0, rates[site] / usual_bytes_s) for site, each in means(plan, spares, laps).items()}
         most = {site: each / owning_bytes(plan, len(senders)) for site, each in spares.items()}
         away = [site for site, count in baton.missed_calls if count < MISSED_CALLS]
         shares = [sum(self.sizes[part] for part in lot) / sum(self.sizes) for lot in self.parts]
-        kept_bytes = (owed_bytes(plan, max(shares)) + plan.gradient_bytes) * plan.is_standing
-        seating = _Seating(
-            self, course, cell, {s: max(1, each - kept_bytes) for s, each in free.items()}, most, away, unfit
-        )
+        kept_bytes = owed_bytes(plan, max(shares)) + (laps + 1) * sending_bytes(plan, len(shares))
+        left = {site: max(1.0, LEAST_LEFT * each, each - kept_bytes) for site, each in spares.items()}
+        seating = _Seating(self, course, cell, free, left, most, away, unfit)
         seats = seating.standing(shares, self._before(baton)) if plan.is_standing else seating.visiting(shares)
         if not all(seats):
             return []
@@ -99,7 +99,8 @@ class _Seating:
     dealer: Dealer
     course: Course
     cell: int  # that is visiting
-    means: Mapping[int, float]  # the bytes that each fit site has for owning
+    means: Mapping[int, float]  # of each fit site: what it has for owning, as far as its link can use that
+    left: Mapping[int, float]  # its bytes, without those for its own gradients to the end and for handing a lot on
     most: Mapping[int, float]  # the share of the model for which each of those could pay in this visit
     away: Container[int]  # others, which keep their seats for now
     unfit: Container[int]  # those that have answered the roll call, but are slow or have a failing disk
@@ -142,7 +143,7 @@ class _Seating:
                     owners[:] = partner, member
                     return
             (owner, standby), owned = owners, _held(shares, [each[:1] for each in seats])
-            if self.means[owner] / owned[owner] < SWAPPING * self.means[standby] / (owned[standby] + share):
+            if self.left[owner] / owned[owner] < SWAPPING * self.left[standby] / (owned[standby] + share):
                 owners.reverse()
 
     def _cell_of(self, site: int) -> int:
@@ -164,14 +165,14 @@ class _Seating:
         fair, seated = 2 / len(affords), [0.0] * len(affords)
         for each, its_share in held.items():
             seated[self._cell_of(each)] += its_share
-        if cell == self._cell_of(partner) or self.means[site] <= 1 < self.means[member]:
+        lasting = self.left[site] / held[site] / (self.left[member] / (held[member] + share))
+        if cell == self._cell_of(partner) or lasting < RETIRING / 2:
             return True
         if cell != self.cell and seated[self.cell] >= fair:
             return False
         is_poorer = self.course.tries < EARLY_LAPS * len(seated) or affords[cell] < POORER * affords[self.cell]
         is_crowded = cell != self.cell and is_poorer and seated[cell] - share >= seated[self.cell] + share / 2
-        is_spent = self.means[site] / held[site] < RETIRING * self.means[member] / (held[member] + share)
-        return is_spent or (is_crowded and seated[cell] - share / 2 > fair)
+        return lasting < RETIRING or (is_crowded and seated[cell] - share / 2 > fair)
 
 
 def _held(shares: Sequence[float], seats: Sequence[Sequence[int]]) -> Counter[int]:
