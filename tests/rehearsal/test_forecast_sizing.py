@@ -81,7 +81,7 @@ def test_a_model_that_cannot_fit_is_refused_with_the_sites_that_do(fleet_of):
     assert sizing(fleet_of(sites, turns="auto"), 50, 2000, 32e9).trial.trained == sites
 
 
-@pytest.mark.parametrize(("duration", "limit"), [("72 h", "bytes"), ("6 h", "time")])
+@pytest.mark.parametrize(("duration", "limit"), [("72 h", "bytes"), ("4 h", "time")])
 def test_the_limit_is_what_would_buy_more_passes(fleet_of, duration, limit):
     fleet = fleet_of(duration=duration)
     assert list(limits(fleet, planner(1)(fleet), planner(1), [2000] * 600, keeps_average=False)) == [limit]

@@ -48,6 +48,7 @@ class Course(Message, frozen=True):
     ] = ()  # rising shares of the classes that are theirs, and from what progress
     departures: Count = 0  # roll calls that have missed a member which the one before had found
     skips: Count = 0  # visits that dark cells have not taken
+    was_set_back: bool = False  # for classes that have returned, so the visits may go on for longer
 
 
 class Baton(Message, frozen=True):

@@ -19,6 +19,7 @@ LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were l
 CHURN = "sites kept leaving, which took time and bytes, so fewer passes were made"
 NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
+RELEARNING_SHARE = 0.15  # of the planned passes, that spare bytes can also buy once absent classes are back
 WHOLE_SHARE = 0.9  # with fewer, aligning was cut short, so lost steps are made up even if the run is then late
 CHURNS_SHARE = 0.85  # and what the time that sites' comings and goings take cannot cut
 LEAST_DEPARTURES, DEPARTURES_SHARE = 3, 0.2  # of the visits: more than any single fault explains
@@ -133,6 +134,7 @@ def ended(course: Course, took_s: float, steps: float | None = None, *, has_step
 
 def set_back(plan: VisitPlan, course: Course, progress: float) -> Course:
     """Towards that progress, as far as leaves the rate enough visits to fall again."""
+    course = replace(course, was_set_back=course.was_set_back or progress < course.progress)
     left = max(0, visits_left(plan, course))
     earliest = 1 - STEEPEST * left / max(1, course.tries + left)
     return replace(course, progress=min(course.progress, max(progress, earliest)))
@@ -167,7 +169,8 @@ def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     made_up = min(left_s / course.visit_s + wasted, WHOLE_SHARE * planned - course.passes)
     least = max(LEAST_SHARE * planned - course.tries, is_churning(course) * CHURNS_SHARE * planned - course.passes)
     in_time = max(left_s / course.visit_s, made_up, least)
-    return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
+    most = (MOST_SHARE + RELEARNING_SHARE * course.was_set_back) * planned
+    return {None: most - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 
 
 def _affording(course: Course, cell: int, visits: float) -> Course:
