@@ -44,7 +44,11 @@ a function that reads `trainer.global_step`. It now finds the counts that belong
 
 ## What a wrong length does
 
-A negative rate stops the site. A rate that falls to a thousandth of its peak in the first half is named in `status`. A length that is too short is not noticed.
+A negative rate stops the site. So does one that stays under a thousandth of its peak from the run's first sixteenth, and the message has a better length.
+Later in the first half, that is only a warning. A length that is too short is not noticed.
+
+The first refusal printed the site's 2,048 updates for every scheduler. For `StepLR(optimizer, 1, 0.7)`, which is meant for epochs, that line left the average
+at chance: 2.9 for 65.2. For torch's two geometric decays it now prints the step at which the rate reaches a thousandth, if that comes sooner.
 
 ## SIGTERM
 

@@ -167,6 +167,13 @@ def test_the_passes_call_the_training_step_with_any_model_and_log_nothing(site, 
     assert module.net is net and module.trainer.callback_metrics == logged
 
 
+def test_the_training_step_gets_the_other_models_parts_under_any_name(site):
+    module, other = fit(site, max_epochs=1), torch.nn.Sequential(torch.nn.Linear(2, 2))
+    module.whole = torch.nn.Sequential(module.net)
+    loss = lightning._training_loss(module.trainer, module.whole, other, ROWS)
+    assert loss.item() == pytest.approx(cross_entropy(other(ROWS[0]), ROWS[1]).item())
+
+
 def test_early_stopping_ends_no_run_and_survives_a_start_without_batches(site):
     from lightning.pytorch.callbacks import EarlyStopping
 

@@ -119,7 +119,7 @@ def test_a_schedule_of_torchs_with_a_length_is_spread_over_the_run(build):
 
 @pytest.mark.parametrize("build", NEED_A_LENGTH.values(), ids=NEED_A_LENGTH)
 def test_any_other_is_refused_with_the_line_to_add_and_is_spread_with_it(build):
-    with pytest.raises(BadInput, match=r"dd schedule=\(scheduler, (200|50|60)\) to skerry.join"):
+    with pytest.raises(BadInput, match=r"dd schedule=\(scheduler, (200|100|50|60)\) to skerry.join"):
         rates_of(build)
     assert rates_of(build, 50)[::4] == pytest.approx(plain_rates(build, 50))
 
@@ -189,10 +189,24 @@ def test_a_group_that_is_added_moves_like_the_others(batch):
 def test_a_length_that_is_far_too_long_is_named_or_refused():
     rates_of(NEED_A_LENGTH["function"], 50, problems=(problems := []))
     assert not problems
-    rates_of(NEED_A_LENGTH["function"], 2048, problems=problems)
-    assert "Check its schedule's length" in problems[0]
+    with pytest.warns(UserWarning, match="Check its schedule's length"):
+        rates_of(NEED_A_LENGTH["function"], 200, problems=problems)
+    assert len(problems) == 1 and "more like 50" in problems[0]
+    with pytest.raises(BadInput, match=r"schedule=\(scheduler, 52\)"):
+        rates_of(NEED_A_LENGTH["function"], 2048)
     with pytest.raises(BadInput, match="negative rate"):
         rates_of(NEED_A_LENGTH["from the last rate"], 100)
+
+
+def test_a_rate_that_only_touches_zero_is_no_problem():
+    rates_of(lambda o: lr.CosineAnnealingWarmRestarts(o, 50), 2000, problems=(problems := []))
+    assert not problems
+
+
+def test_the_line_that_is_printed_for_a_decay_by_epochs_does_not_spend_its_rate():
+    with pytest.raises(BadInput, match=r"Add schedule=\(scheduler, 20\)"):
+        rates_of(lambda o: lr.StepLR(o, 1, 0.7))
+    assert min(rates_of(lambda o: lr.StepLR(o, 1, 0.7), 20)) > 1e-3
 
 
 def test_other_schedulers_step_meanwhile_and_so_does_this_one_afterwards():

@@ -316,6 +316,12 @@ def test_one_that_only_noises_them_gets_a_warning(lone):
     assert "the contract's split" in site.statuses[-1].problem
 
 
+def test_a_stated_loss_that_calls_another_model_than_the_given_one_is_told_so(lone):
+    other = (site := lone()).task.build_model()
+    with pytest.raises(BadInput, match="does not use the model that it is given"):
+        train(site, loss=lambda _, batch: cross_entropy(other(batch[0]), batch[1]))
+
+
 def test_a_stated_loss_that_masks_a_code_is_refused_until_the_contract_says_so(lone):
     def loss(model, batch):
         return mse_loss(model(batch[0])[batch[1] != -9], batch[1][batch[1] != -9])

@@ -79,9 +79,11 @@ def _training_loss(trainer: Any, live: nn.Module, model: nn.Module, batch: Any) 
     module = trainer.lightning_module
     owner: Any = model if live is module else module
     with ExitStack() as undo:
-        for holder in module.modules() if model is not live else ():
-            for name in (name for name, child in holder._modules.items() if child is live):
-                undo.enter_context(patch.dict(holder._modules, {name: model}))
+        theirs = dict(model.named_modules()) if model is not live and owner is module else {}
+        twins = {part: theirs[path] for path, part in live.named_modules() if path in theirs}
+        for holder in [each for each in module.modules() if each not in twins] if twins else ():
+            swapped = {name: twins[part] for name, part in holder._modules.items() if part in twins}
+            undo.enter_context(patch.dict(holder._modules, swapped))  # the module may hold its parts by several names
         undo.enter_context(patch.dict(vars(owner), log=_drop, log_dict=_drop))
         undo.enter_context(trainer.precision_plugin.train_step_context())
         batch = module.on_before_batch_transfer(trainer.precision_plugin.convert_input(batch), 0)

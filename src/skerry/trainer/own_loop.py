@@ -11,6 +11,7 @@ from itertools import cycle, islice
 from typing import Any, Literal, cast
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 from torch.utils.data import (
     BatchSampler,
@@ -144,8 +145,10 @@ class OwnLoop:
                     raise refusal
                 if callable(self._stated_loss) and objective.kind:
                     self.warning = loss_warning(objective, model, some_rows(data, model))
-                if self.warning and not (task.contract.predicts or has_begun(self._bundle)):
-                    raise _unlike_the_task(task, objective)
+                if self.warning and not has_begun(self._bundle):
+                    _check_uses_the_model(objective, model, some_rows(data, model))
+                    if not task.contract.predicts:
+                        raise _unlike_the_task(task, objective)
         except QuotingError as error:
             if isinstance(error.__cause__, OSError):
                 raise
@@ -155,6 +158,16 @@ class OwnLoop:
         if self.warning:
             warnings.warn(f"This loop gave skerry.join a loss, and {self.warning}.", stacklevel=1)
         return objective
+
+
+def _check_uses_the_model(objective: Objective, model: nn.Module, batch: Any) -> None:
+    with torch.enable_grad():
+        loss, weights = objective.loss(model, batch), [each for each in model.parameters() if each.requires_grad]
+        if loss.requires_grad and all(each is None for each in torch.autograd.grad(loss, weights, allow_unused=True)):
+            raise BadInput(
+                "The loop's loss does not use the model that it is given, so skerry cannot try it on a copy. "
+                'Write it as loss(model, batch), and call that model. Or give loss="task", to align on the task\'s.'
+            )
 
 
 def _unlike_the_task(task: Task, objective: Objective) -> BadInput:

@@ -7,6 +7,7 @@ See journal/stated-schedules.md.
 """
 
 import copy
+import math
 import warnings
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -27,6 +28,7 @@ Schedule = tuple[LRScheduler, int] | Sequence[tuple[LRScheduler, int]]
 
 AHEAD_SHARE = 1 / 16  # of its length. A scheduler that is further ahead of the run was stepped by another length
 SPENT = 1e-3  # of the highest rate so far
+LASTING, REFUSED, WARNED = 1 / 32, 1 / 16, 1 / 2  # of the run: how long a rate stays spent, and from before when
 _FORM = (
     "Write schedule=(scheduler, length), with one of torch's LRScheduler and its number of steps, or a list of those."
 )
@@ -45,7 +47,8 @@ class Schedules:
         self._optimizers = list({each.optimizer: None for each in lengths})
         self._first_rates = [(group, copy.deepcopy(group["lr"])) for group in self._groups()]
         self._counts: dict[LRScheduler, int] = {}  # of the steps of those in `replayed`, since this program started
-        self._is_stepping, self._peak = False, 0.0
+        self._is_stepping, self._peak = False, max((float(rate) for _, rate in self._first_rates), default=0.0)
+        self._spent_at: float | None = None  # the progress since which the rate has stayed spent
 
     @property
     def replayed(self) -> list[LRScheduler]:
@@ -123,10 +126,19 @@ class Schedules:
                 f"The schedule gives a negative rate at {progress:.0%} of the run, so its length is shorter than the "
                 "one that was stated. Mend that length, and start again."
             )
-        if progress < 0.5 and max(rates) < SPENT * self._peak:
-            self._on_problem(
-                "its rate fell to a thousandth of its peak in the run's first half. Check its schedule's length"
-            )
+        since = self._spent_at = None if max(rates) >= SPENT * self._peak else (self._spent_at or progress)
+        if since is None or since >= WARNED or progress - since < LASTING:
+            return
+        length = math.ceil(since * max(self.lengths.values()))
+        problem = (
+            f"Its rate has been under a thousandth of its peak since {since:.0%} of the run. Check its schedule's "
+            f"length, which looks more like {length}"
+        )
+        if since < REFUSED:
+            raise UnfitTraining(f"{problem}: schedule=(scheduler, {length}).")
+        self._on_problem(problem)
+        warnings.warn(problem, stacklevel=1)
+        self._spent_at, self._peak = None, 0.0
 
     def _groups(self) -> list[dict[str, Any]]:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
@@ -193,6 +205,16 @@ def _refusal(scheduler: LRScheduler, updates: int) -> str:
     for name in "total_steps", "T_max", "max_steps", "num_training_steps":
         if isinstance(length := getattr(scheduler, name, None), int):
             return f"{opening} If its {name} is that number, add schedule=(scheduler, {length}) to skerry.join."
+    if (
+        type(scheduler) in (lr_scheduler.StepLR, lr_scheduler.ExponentialLR)
+        and 0 < (gamma := vars(scheduler)["gamma"]) < 1
+    ):
+        length = math.ceil(math.log(SPENT) / math.log(gamma)) * getattr(scheduler, "step_size", 1)
+        if length < updates:
+            return (
+                f"{opening} Add schedule=(scheduler, {length}) to skerry.join, by which step its rate has fallen to "
+                "a thousandth. If you would have stepped it fewer times, put that number in its place."
+            )
     return (
         f"{opening} Add schedule=(scheduler, {updates}) to skerry.join, which steps it once for each of this site's "
         f"updates. If it is written for another number of steps, or for epochs, put that number in place of {updates}."
