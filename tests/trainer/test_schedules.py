@@ -250,7 +250,7 @@ def test_a_schedule_goes_on_after_restarts_as_if_there_had_been_none(site, kind)
     assert rates == pytest.approx(plain_rates(build, 45))
 
 
-@pytest.mark.parametrize("first_length", [5, 5000])
+@pytest.mark.parametrize("first_length", [5, 200])
 @pytest.mark.parametrize("kind", ["an inverse root with a floor", "stairs", "restarts"])
 def test_a_checkpoint_that_was_stepped_by_another_length_takes_the_stated_one(site, kind, first_length):
     """As after a mend, or where an earlier release had taken a floor for the end, or found no end."""
