@@ -70,8 +70,26 @@ We found no signal for raising it that we trust. Comparing two models a lap apar
 | 0.7 of the rate for a small first or last layer, for 0.25 | The transformer +3.0 exact, and +1.2 in 600 coded passes. The LSTM +0.3. But [`loads` gained from 0.25](tuning-whole-passes.md) |
 | Three times the rate for vectors | -0.4 and +0.7 |
 
+## The LSTM still misses by 8 points
+
+On seed 7, where AdamW reached 96.9 after 89,000 steps. Quick runs here have 750 passes of 1,024 rows.
+
+| | Score |
+| --- | --- |
+| Simulated, as shipped; with eight times the rows | 88.6; 89.7 |
+| With the least decay | 90.6 |
+| At 2.5 times the rate; with eight times the rows too | 92.8; 92.8 |
+| Quick and coded; with its thin matrices rounded finely | 92.7; 93.4 |
+| Quick and exact; with a decay of 4 | 94.1; 93.2 |
+| The same at 2.5 times the rate; with a decay of 4 | 94.0; **96.0** |
+
+So rounding costs it 1.4, and more rows do not help. It overfits, which brings the steered decay, and without normalisation it needs a higher rate to bear that.
+A fleet that could raise its rate with its decay would close most of the gap.
+
 ## Left to do
 
+- The decay erases what absent sites have taught. Two sites of eight with classes of their own were away from 50% to 95% of the passes. Without decay meanwhile, three seeds scored 97.0, 97.0 and 97.2, for 95.3, 96.7 and 95.7. The steering is not told of such absences, so this is not built.
+- A second retreat leaves 2% of the rate. Three real runs of a small MLP with a good average took it, and ended over 2 points below one that did not.
 - The width of 32 leaves the zoo's transformer four directions a gradient. In 300 passes it scores 92 exact and 81 coded. That is the cost of [rounding](size.md), and not of the step.
 - Sketched passes keep their own floor, and ignore stated roles and rates.
 - The planner does not know stated roles, so it underrates the bytes of a large matrix that is sent as values.

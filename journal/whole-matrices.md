@@ -9,7 +9,16 @@ On the same bytes, halves send two thirds of the directions that a whole matrix 
 
 ## What the cut costs in the shipped code
 
-Not yet measured.
+One run each of the learning simulator on seed 11, at c188cf2c: `gearbox`, whose matrices are 256 by 512, from its initial weights. It had 160 sites in cells of 8, 512 rows a member and a budget of 5 models. Only `whole.settings.most_values` differs.
+
+| Each matrix is | Score | Passes | Models sent as gradients |
+| --- | --- | --- | --- |
+| Whole | 90.5 | 660 | 0.83 |
+| In halves | 89.6 | 660 | 0.82 |
+| In eighths | 85.0 | 620 | 0.79 |
+
+So halves win back 4.6 of the 5.5 points that eighths lose. Eighths also made fewer passes on the same bytes.
+Cells of 8 depend more on each member's directions than cells of 33 do, so the real gain is probably smaller. Nothing was measured at 4M or more, since a run takes three core-hours.
 
 ## The options
 

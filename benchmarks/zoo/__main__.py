@@ -2,7 +2,8 @@
 
     OMP_NUM_THREADS=1 python -m benchmarks.zoo --seed 7 --processes 4 [MODEL...]
 
-A large fleet's average is hardly better than those weights. A model takes about five minutes of one core.
+A large fleet's average is hardly better than those weights. Most models take about five minutes of one core, and the
+baselines of `fused` and `recurrent` over half an hour.
 """
 
 import multiprocessing
