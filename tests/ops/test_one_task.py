@@ -173,8 +173,13 @@ def test_a_mend_during_a_run(project):
     ship(project, "east", "west")
     project.start("west", OWN_LOOP)
     updated = "north", "east", "west"
+
+    def is_mostly_mended(name):
+        """No passes follow, so `verify` passes only if the mended task has done most of the training."""
+        return (last := label(name)).task == mended and last.steps > 2 * last.earlier_steps
+
     for name in updated:
-        wait_until(lambda name=name: (last := label(name)).task == mended and last.steps > last.earlier_steps, "steps")
+        wait_until(lambda name=name: is_mostly_mended(name), "steps")
     problems = skerry_json("status", project.observer)["problems"]
     assert [name for name in problems if "the run has version" in str(problems[name])] == ["south"]
     assert "but not at south" in skerry("doctor", project.observer, status=1)

@@ -124,8 +124,8 @@ class Settings(Struct, frozen=True, kw_only=True):
 
     @property
     def task_version(self) -> TaskVersion | None:
-        """None where a task's files are not listed: in a rehearsal, and before version 3."""
-        if self.task.endswith(".py") and not self.task_files:
+        """None where the code is not recorded: in a rehearsal, before version 3, and for a module up to 0.12.0."""
+        if not self.task_files and (self.task.endswith(".py") or not self.revision):
             return None
         content = msgspec.json.encode((self.task, self.task_files or {}, self.installed_task), order="sorted")
         return TaskVersion(self.revision or round(self.written_unix_s), blake3(content).hexdigest(6))
