@@ -106,13 +106,13 @@ def test_standing_owners_are_seldom_replaced_and_no_cell_runs_out_early():
     assert min(fleet.left.values()) > 0
 
 
-def test_in_a_small_fleet_owners_retire_while_they_can_still_pay_for_their_own_gradients():
+def test_spent_owners_retire_although_most_sites_at_the_roll_call_are_as_poor():
     fleet = Fleet([3_000_000], cells=2, members=4, is_standing=True)
-    for site in fleet.left:
-        fleet.left[site] *= 4
-    fleet.plan = replace(fleet.plan, laps=4 * LAPS)
-    fleet.dealer = Dealer(fleet.plan, fleet.sites, fleet.topology, fleet.sizes)
-    assert fleet.run(2 * 4 * LAPS) and min(fleet.left.values()) > 0
+    pair = fleet.run(2)[0].owners
+    mates = [next(site for site in cell if site not in pair) for cell in fleet.topology.cells]
+    for site in *pair, *mates:
+        fleet.left[site] = fleet.left[site] * 3 // 8
+    assert not {*fleet.run(4)[0].owners} & {*pair, *mates}
 
 
 def test_an_absent_owner_stands_by_for_some_visits_and_is_then_replaced():

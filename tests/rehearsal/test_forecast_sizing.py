@@ -59,7 +59,7 @@ def test_a_large_machine_scales_nothing_down(fleet_of):
     assert not list(found.scaled_down())
 
 
-@pytest.mark.parametrize(("duration", "trained"), [("72 h", 128), ("6 h", 600)])
+@pytest.mark.parametrize(("duration", "trained"), [("72 h", 128), ("4 h", 600)])
 def test_fewer_sites_train_only_if_many_whole_passes_follow(fleet_of, duration, trained):
     found = sizing(fleet_of(duration=duration), 1, 2000, 100e9)
     assert (found.trial.trained, len(list(found.scaled_down()))) == (trained, trained < 600)
