@@ -39,6 +39,27 @@ A site that is unfit for one roll call keeps its seat. Spare time is spent on wa
 
 Waiting two grace periods before redoing an absent member's share of the sum cut its bytes from 82 to 33 MB a site, among 48 sites. The average was no later. Treating all of the commit as short of bytes gained nothing more.
 
+## At the real size
+
+One run each of 87caf735, or of a build a few minutes older, with 50M parameters and spells of a minute. The plan now has 102 passes for these 96 sites.
+
+| | Steps | Visits | Members in a step | Stale gradients | Excluded | A visit, where 228 s are planned for calm |
+| --- | --- | --- | --- | --- | --- | --- |
+| Churn from an hour before the cutoff, seed 0 | 93.4, or 92% | 95 | 23.4 | 7.3% | 0 | 301 s |
+| Churn from the first visit, seed 2 | 99.5, or 97.5% | 101 | 23.3 | 7.5% | | 300 s |
+
+Almost no step is lost now, and a visit costs what the plan says. What is still missing went into the average: 33 MB of repairs, and 8 MB of handshakes over the whole merge.
+The simulator's model has no core, so its average is far larger than a real one of this size.
+
+With spells of ten minutes, the average excluded none of 96 sites, and with spells of an hour 10. Those two runs were stopped before their passes ended, and **none was made at 600 sites.**
+A fleet of 108 sites in 18 cells, with 5M parameters and spells of ten minutes, made 218 steps in 226 visits. Three times a part went on from a view.
+
+**The storm on 96 real nodes** was stopped after 15 minutes, on a machine with four runnable processes for each core. It had made 56 passes in about 58 visits, where 0.12.0 made 72 in 99.
+No site was excluded, no slow site owned a lot, and none looked for smaller packets. Its accuracy was not measured. Visits took 9 to 20 s, where 3 are planned, and about 8% of the model was stale in each.
+
+**On 100 real machines** with long links and no faults, three passes took 147, 165 and 176 s, where the plan says 132 and 0.12.0 took 133. Every lot stepped each time, which one never had before.
+Three owners had been dealt two parts, which cost 35 s and has been mended since. The roll call took 11 s in the first lap, because it dials the owners. Calling them during the pass before should save that.
+
 ## When standing owners do not pay
 
 A lot's owner sends about 13 bits for each of its weights in every pass, so with few lots it soon has to retire. Its successor must fetch the state and every cell's view. These figures come from dealing the seats without a network, at 88 bits a site.
@@ -46,12 +67,12 @@ Owners among the members cost 15 bits a pass.
 
 | Sites | Lots | Feed and the standby's change | States | Views | Dials at 50M; at 1M |
 | --- | --- | --- | --- | --- | --- |
-| 600 | 16 | 6.6 | 0.7 | 3.6 | 0.7 |
-| 600 | 8 | 6.6 | 1.2 | 5.7 | 0.3 |
-| 600 | 4 | 6.6 | 2.6 | 8.6 | 0.2; 8 |
-| 96 | 8 | 6.5 | 1.3 | 0.7 | |
+| 600 | 16 | 6.6 | 0.8 | 4.0 | 0.7 |
+| 600 | 8 | 6.6 | 1.4 | 6.6 | 0.3 |
+| 600 | 4, before owners retired earlier | 6.6 | 2.6 | 8.6 | 0.2; 8 |
+| 96 | 8 | 6.5 | 1.5 | 0.9 | |
 
-So a model of 1M at 600 sites would lose about a tenth of its passes. The planner reckons both costs, and takes standing owners if they cost at most 6% more, plus the share of time that sites are said to be offline.
+With eight lots at 600 sites the two are about equal, and the planner's estimate is a few percent too low. A model of 1M at 600 sites would lose about a tenth of its passes. The planner reckons both costs, and takes standing owners if they cost at most 6% more, plus the share of time that sites are said to be offline.
 
 ## What broke
 
@@ -61,6 +82,8 @@ So a model of 1M at 600 sites would lose about a tenth of its passes. The planne
 | An owner answered the next roll call during its own cell's visit, and reported itself as late | Only its own cell is told that |
 | A standby's download of a state was cancelled with its visit, three times in a row | The download outlasts the visit |
 | A new owner fetched whole views from the cell's poorest member | The richest half serve them |
+| Owners retired too late, could not pay for their last gradients, and their classes were unlearned: 82 for 97 in a small fleet. Bytes were compared after a cap at the roll call's median, which was itself poor | Seats go by uncapped bytes, less what the site's own visits will cost |
+| Cheaper passes reached the limit of 1.25 times the plan, so none were left to learn returning classes again: 95.3 for 97.1 | Spare bytes then buy 15% more |
 | All owners seemed stalled when they had only waited for one crawling link, so none was taken for slow | Only an owner's own change counts, or a step that its standby has taken from it |
 
 ## The smaller faults
@@ -69,6 +92,8 @@ So a model of 1M at 600 sites would lose about a tenth of its passes. The planne
 - **A slow writer.** Timings counted only when the run was late, so that slow sites would spend their bytes. They now always count.
 - **`cut_short`** named a dark cell if any had ever been skipped. It now does so only if the skipped visits are half of what is missing.
 - **Smaller packets.** One handshake between two outages looked like a path that passes only small packets. Small ones must now keep passing while the large one is lost again.
+
+Rounding the total made no difference in the one run that compared it: 95.3 with it, and 95.2 without.
 
 ## Not tried
 
