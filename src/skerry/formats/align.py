@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 ORDERED, SHORT_OF_BYTES = "`skerry finish` closed it", "sites ran out of bytes for it"  # why aligning was cut short
 GIVEN_UP = "`skerry finish --give-up` dropped the passes that no trainer had written"
@@ -129,7 +129,7 @@ class Course(Struct, frozen=True):
     gained: float = 0.0  # from one lap to the next, and forgotten in between, over the last half lap or so
     forgotten: float = 0.0
     compared: int = 0  # cells in those means, since the turns last widened
-    is_idle: bool = False  # whole passes have learned nothing
+    is_idle: bool | UnsetType = UNSET  # whole passes have learned nothing. Unset, a baton has its earlier bytes
 
 
 class Candidate(Struct, frozen=True, array_like=True):

@@ -176,7 +176,7 @@ class Align:
             progress=self._progress(),
             left_s=self._left_s(),
             cut_short=self._outcome.cut_short if self._outcome else None,
-            is_idle=course.is_idle,
+            is_idle=bool(course.is_idle),
         )
 
     def waiting(self) -> list[Waiting]:

@@ -1,5 +1,6 @@
 """The baton that follows another, and what aligning comes to. No I/O."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from skerry.formats.align import (
@@ -32,7 +33,7 @@ def first_baton(plan: AlignPlan, cells: int) -> Baton:
 def after_visits(plan: AlignPlan, cells: int, result: Result) -> Baton:
     model, told, trouble = result
     course = Course(adjusts=told.adjusts, average_loss=told.average_loss, loss=told.loss, is_falling=told.is_falling)
-    course = replace(course, passes=model.passes if model else 0, is_idle=told.is_idle)
+    course = replace(course, passes=model.passes if model else 0, is_idle=told.is_idle or UNSET)
     turn = rules.next_turn(plan, course, cells) if plan.closing_passes and trouble != ORDERED else None
     return Baton(1, Handover(course, model), turn, trouble=trouble)
 
@@ -96,7 +97,7 @@ def outcome_of(plan: AlignPlan, cells: int, baton: Baton) -> Outcome:
     handover, course = baton.handover, baton.handover.course
     candidates = tuple(filter(None, (handover.model, handover.best)))
     if not plan.site_passes:  # so there were only visits, which name no small trouble
-        return Outcome(candidates, baton.trouble, course.is_falling, course.is_idle)
+        return Outcome(candidates, baton.trouble, course.is_falling, bool(course.is_idle))
     if course.width > plan.width or course.is_level:  # so the fleet chose to make fewer passes
         done = course.effort / (plan.site_passes * cells)
     else:
