@@ -1,6 +1,6 @@
 """Restarts and resets that go on and on cost time, and no more bytes than the bill has."""
 
-from contextlib import contextmanager
+from functools import cache
 
 import pytest
 
@@ -54,28 +54,33 @@ def test_a_fleet_whose_connections_keep_breaking_has_the_bytes_to_finish_once_th
         assert contributors(fleet)
 
 
-@contextmanager
-def after_broken_connections():
+@cache
+def after_broken_connections(seed):
+    """Each site's waits just after they hold again, and whether the fleet goes on within a minute.
+
+    Where a site is in its pause at that moment is a matter of chance, so the tests ask several seeds.
+    """
     small = {"parameters": 83_000, "budget_models": 3, "precision": 6, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
-    with story(6, duration_s=200, passes=None, **small) as (fleet, trouble):
+    with story(6, seed=seed, duration_s=200, passes=None, **small) as (fleet, trouble):
         heal = trouble.add_noise(Noise(lost=0.3))
         fleet.run_for(600)
         heal()
-        yield fleet
+        fleet.run_for(10)
+        waits = [[wait.what for wait in status(fleet, site).waiting] for site in range(6)]
+        return waits, fleet.run_until(lambda: fleet.events("decided"), 50)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pause follows the length of the trouble")
 def test_a_fleet_goes_on_within_a_minute_of_its_connections_holding_again():
-    with after_broken_connections() as fleet:
-        assert fleet.run_until(lambda: fleet.events("decided"), 60)
+    assert all(after_broken_connections(seed)[1] for seed in range(1, 9))
 
 
 def test_a_site_names_the_pause_that_outlasts_its_broken_connections():
-    with after_broken_connections() as fleet:
-        fleet.run_for(10)
-        waits = [status(fleet, site).waiting for site in range(6)]
-        assert all(each[0].what == "a quorum of its cell" for each in waits)
-        assert sum("calls kept failing" in each[-1].what for each in waits) > 3
+    fleets = [after_broken_connections(seed) for seed in range(1, 9)]
+    for waits, _ in fleets:
+        assert sum("calls kept failing" in each[-1] for each in waits) > 3
+    held_up = [waits for waits, goes_on in fleets if not goes_on]
+    assert held_up and all(each[0] == "a quorum of its cell" for waits in held_up for each in waits)
 
 
 def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_its_bill(monkeypatch):
