@@ -35,7 +35,7 @@ Regressions are different. On `loads`, at the same size:
 | Rule | Sound rows | 5% of targets are wrong |
 | --- | --- | --- |
 | Rows in turn | 93.53 | 92.06 |
-| **All undone** | **93.85** |  |
+| **All undone** | **93.85** | **92.85** |
 | Nothing undone at first, and all by the end | 93.95 | 91.72 |
 | A quarter undone, and all for far misses | | 92.69 |
 
@@ -47,12 +47,13 @@ These are single runs of the learning simulator on seed 811, which nothing was t
 
 | | Before | All undone | As shipped |
 | --- | --- | --- | --- |
-| `gearbox`, 1.1M parameters, 600 sites, 128 rows a visit | 94.19 | | Not finished |
+| `gearbox`, 1.1M parameters, 600 sites, 128 rows a visit | 94.19 | | **97.40** |
 | `experiments/size/small_pumps.py`, 300 sites in cells of 16, 256 rows: accuracy | 99.87 | 99.88 | 99.90 |
 | Its balanced accuracy | 95.71 | 95.64 | **96.69** |
 | Its withheld loss | 0.0057 | 0.0056 | 0.0039 |
 | Gradients that owners cut back as too long | 413 | 40 | 36 |
 
+On `gearbox` the decay also rose sooner, as is explained under Cost, and that may be a part of the gain. That run was resumed once.
 `pumps` had strata before, so choosing does what they did, and the bias adds a point on rare faults. We had feared the opposite, since a fault that is not yet learned is a far miss.
 
 Eight real nodes ran a task with 2% of faults and 5% of its labels shuffled. Faults made 2% of each site's first pass and 6 to 9% of the later ones, also at a site that was killed and restarted. `verify` passed. That run had no control.

@@ -1,7 +1,7 @@
 # Shifts: a few cells rotate at a time
 
 **Decision:** build shifts into the protocol, in the form under [What to build](#what-to-build). The learning simulator has them, with `whole.shifts.width=4`. **Real nodes do not.**
-At 1M parameters they gain a few tenths of a point to one point. Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
+In a twin at 0.6M parameters they gain 0.2 to 0.8 points, which **the shipped code has yet to confirm.** Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The gap against the model's size (bugs 122 and 135)
 
 **Decision:** members [choose their rows](chosen-rows.md), which ships. [Shifts](shifts.md) should be built next. Matrices [stay whole](whole-matrices.md).
-**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in five more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
+**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in six more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
 
 ## The problem
 
@@ -21,7 +21,11 @@ Without gossip the plan allows the passes only 3.1 models, for 3.8. Each figure 
 | | Accuracy | Passes | Models sent |
 | --- | --- | --- | --- |
 | Neither | 94.19 | 661 | 2.89 |
+| **Chosen rows** | **97.40** | 667 | 2.88 |
 | Shifts of 4, ended after one round by [a false alarm](shifts.md#on-the-shipped-code) | 94.27 | 650 | 2.88 |
+
+A second run with shifts, after that was mended, was stopped for lack of time. **So the shipped code has not confirmed shifts, alone or with chosen rows.**
+The twin has, at 0.6M and on the seed that it was tuned on: with gradients and views rounded, neither scored 96.45, and both 98.07.
 
 ## Half the bytes
 

@@ -91,8 +91,8 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Shifts(Struct, frozen=True, forbid_unknown_fields=True):
-    # The cells that rotate at a time. Five gain about a point at 600 sites. It is off, with 0, since real nodes have no
-    # shifts yet. Turn it on to study them: journal/shifts.md.
+    # The cells that rotate at a time. Five gained up to 0.8 points in a twin. It is off, with 0, since real nodes have
+    # no shifts yet. Turn it on to study them: journal/shifts.md.
     width: Annotated[int, Meta(ge=0)] = 0
     stay: Count = 8  # laps
     until: Share = 0.8  # the progress from which all cells rotate
