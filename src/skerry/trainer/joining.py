@@ -185,6 +185,6 @@ def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object, loss:
     if loss not in (None, "task") and (not callable(loss) or isinstance(loss, nn.Module)):
         raise BadInput('skerry.join\'s loss must be a function of the model and a batch, or "task".')
     if rows is not None and not (isinstance(rows, Integral) and int(rows) > 0):
-        raise BadInput(f"skerry.join got rows={rows!r}. Delete it: a site weighs as many rows as its dataset has.")
+        raise BadInput(f"skerry.join got rows={rows!r}, which is no number of training rows. Delete that argument.")
     if set(model.parameters()).isdisjoint(parameters_of(optimizer)):
         raise BadInput("The optimizer given to skerry.join holds none of the model's parameters. Build it from them.")
