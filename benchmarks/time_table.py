@@ -36,7 +36,7 @@ AVERAGE = (
 )
 PASS = (
     ("Hear of the pass", "visit", "the roster"),
-    ("Owners fetch the states", "visit_followed", "the last owners"),
+    ("Owners make the changes", "visit_followed", "their states"),
     ("Fetch the changes", "visit_updated", "owners and relays"),
     ("Compute the gradient", "visit_sent", "its trainer"),
     ("Owners gather the gradients", "visit_gathered", "slower members"),
@@ -107,7 +107,8 @@ def main(folder: Path) -> None:
 def phase_rows(run: Run) -> Iterator[Row]:
     plan, sites, passes = run.plan, len(run.usage), len(run.passes)
     assert plan.align and plan.align.visits
-    ends = [run.times(event) for event in ("averaged", "visit_stepped", "sealing", "finished")]
+    reached = next(event for _, event, _ in SEAL[::-1] if run.events[event])  # a run may have been stopped early
+    ends = [run.times(event) for event in ("averaged", "visit_stepped", "sealing", reached)]
     lasts = [run.cutoff, *(max(each.values()) for each in ends)]
     average_bytes, passes_bytes = (run.spent(*lasts[n : n + 2]).sent_bytes for n in (0, 1))
     member_bytes = passes_bytes / sum(len(run.times("visit", number)) for number in run.passes)
@@ -123,7 +124,7 @@ def phase_rows(run: Run) -> Iterator[Row]:
         0,
         Packets(0).sent_bytes(plan.align.sums.handover_bytes) / run.rate_bytes_s,
     )
-    names = "The average", f"{passes} passes", "Writing the result", "Spreading it, and the seal", "The whole merge"
+    names = "The average", f"{passes} passes", "Writing the result", f"The seal, until `{reached}`", "The whole merge"
     takes_s = [*np.diff(lasts), lasts[-1] - run.cutoff]
     columns = names, [*ends, ends[-1]], takes_s, [*limits_s, sum(limits_s)], [*floors_s, sum(floors_s)]
     for name, times, took_s, limit_s, floor_s in zip(*columns, strict=True):
