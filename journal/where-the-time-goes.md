@@ -88,12 +88,12 @@ The rest is waiting, so a link at half of its rate counts as half waiting. "For"
 
 ## Why the last were last
 
-- **The roster** reaches a tenth of the members 3 to 4 s late. The caller writes it to all of them at once, and 14% of the bytes of those seconds were sent again. We think that it overflows the link's queue.
+- **The roster** reaches a tenth of the members 3 to 4 s late. The caller writes it to all of them at once, and in pass 4, 14% of the bytes of those seconds were sent again. We think that it overflows the link's queue.
 - **States** travel on one new connection each. Dialling takes 3 to 4 s, and TCP then needs about 9 s to near the link's rate. States grew from 0.9 to 1.9 MB a part during the run.
-- **Gradients** were late for more work, and not for a slower machine, which was our first guess. Their time, of 8 to 23 s, follows a site's rows (r = 0.84) and hardly its machine's speed (r = 0.17).
+- **Gradients** were late for more work, and not for a slower machine, which was our first guess. Their time, of 8 to 23 s, follows a site's rows (r = 0.84) and hardly the time that its machine took to freeze the weights (r = 0.17).
 - **Owners** also differ in work. There are 51 parts for 34 members, so half own two. Those step 12 s later.
-- **The result** waits for one site. It gathered 96 MB of states in 496 s. It then sent the result almost three times, so its cell needed 600 s for what one link carries in 207. The copy to a second cell took 250 s more, and began only then.
-- **The seal** passes the result along a chain of all cells. The first had it after 254 s, and the last after 724 s. Most cells added 25 to 50 s. Dead sites broke the chain, and 458 of 569 downloads counted as lagging and turned to their own cell. There is no calm run to say how much of that the deaths cost.
+- **The result** waits for one site. It gathered 96 MB of states in 496 s. It then sent the result 2.2 times, and its cell needed 600 s for what one link carries in 207. The copy to a second cell took 250 s more, and began only then.
+- **The seal** passes the result along a chain of all cells. The first had it after 254 s, and the last after 724 s. Each cell added about 30 s. Dead sites broke the chain, and 458 of 569 downloads counted as lagging and turned to their own cell. There is no calm run to say how much of that the deaths cost.
 - **Deaths** cost the passes little time. Passes 10, 14 and 19 took 138 to 145 s, and a cell with dead members takes 4 s longer for its roll call.
 
 ## Single passes and transfers
@@ -180,4 +180,4 @@ In the second pass, three owners had two large parts each, and fetched 17 MB whe
 1. **Even out the owners' loads.** With standing owners, a few large lots hold up each pass for about 35 s.
 2. **Keep the links full while the changes travel.** Their 7 MB need 30 s, and take 47 s in the release and 56 s with standing owners. A relay can pass a change on only when it has all of it, and all of its downloads end together.
 3. **Overlap the gradient with the links,** which are idle for about 15 s of each pass.
-4. **Write the result where the states are, and spread it along a tree.** That would save about half an hour, which is under 2% of the whole job, but 42% of this run.
+4. **Write the result where the states are, and spread it along a tree.** That would save about half an hour, which is under 2% of the whole job, but over a third of this run.
