@@ -133,26 +133,43 @@ def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
     assert {each.site: each.steps for each in contributors} == {name: n for n, name in enumerate(SITES, 1)}
 
 
+def write_checkpoint(project, name, refused, doubted):
+    with (bundle := project.bundle(name)).occupy():
+        weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
+        label = Label(steps=5, weight=100, typical_weight=100, behind=bool(refused), refused=refused, doubted=doubted)
+        Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
+
+
+def salvaged_manifest(project, contributors):
+    salvage(project, start="in 1 s")
+    for name in SITES:
+        project.start(name)
+    assert project.await_event("north", "manifest")["contributors"] == contributors
+    project.await_event("north", "finished")
+    return read_manifest(project.bundle("north").final_path)
+
+
 def test_sites_that_never_met_are_salvaged_although_their_run_has_no_manifest(project):
     """One stopped before the cutoff and two after it. The readings of the fourth were refused."""
     project.add("merge", 'align = false\ngrace = "1 min"')
     project.provision()
     for name, refused in zip(SITES, (None, UNJUDGED, UNJUDGED, "far readings"), strict=True):
-        with (bundle := project.bundle(name)).occupy():
-            weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
-            label = Label(
-                steps=5, weight=100, typical_weight=100, behind=bool(refused), refused=refused, doubted=UNJUDGED
-            )
-            Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
-    salvage(project, start="in 1 s")
-    for name in SITES:
-        project.start(name)
-    assert project.await_event("north", "manifest")["contributors"] == 3
-    project.await_event("north", "finished")
-    manifest = read_manifest(project.bundle("north").final_path)
+        write_checkpoint(project, name, refused, doubted=UNJUDGED)
+    manifest = salvaged_manifest(project, contributors=3)
     assert [(each.site, each.reason) for each in manifest.excluded] == [("west", "far readings")]
     assert "never compared" in " ".join(notes(manifest))
     assert "only a last resort" in skerry("verify", project.bundle("north").final_path, status=1)
+
+
+def test_unjudged_weights_stay_out_of_a_salvage_that_has_a_sound_site(project):
+    """North is sound. Of the others, one stopped before the cutoff and two after it."""
+    project.add("merge", 'align = false\ngrace = "1 min"')
+    project.provision()
+    for name, refused in zip(SITES, (None, None, UNJUDGED, UNJUDGED), strict=True):
+        write_checkpoint(project, name, refused, doubted=None if name == "north" else UNJUDGED)
+    manifest = salvaged_manifest(project, contributors=1)
+    assert [(each.site, each.flaw) for each in manifest.contributors] == [("north", "")]
+    assert {each.site: each.reason for each in manifest.excluded} == dict.fromkeys(SITES[1:], UNJUDGED)
 
 
 def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):

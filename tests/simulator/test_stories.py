@@ -59,9 +59,17 @@ def copies_that_a_dead_keepers_mates_send(precision, seed=1):
     return most_bytes / fleet.plan.merge.contribution_bytes
 
 
-@pytest.mark.parametrize(("precision", "most_copies"), [(None, 4.0), (12.1, 3.9)])
-def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):
-    assert copies_that_a_dead_keepers_mates_send(precision) < most_copies
+@pytest.mark.parametrize(
+    ("precision", "most", "seed"),
+    [
+        *((None, 4.0, seed) for seed in (1, 2, 3, 4, 6, 7, 8)),
+        pytest.param(None, 4.0, 5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 4.01")),
+        (None, 4.02, 5),  # which bounds that failure
+        (12.1, 3.9, 1),
+    ],
+)
+def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most, seed):
+    assert copies_that_a_dead_keepers_mates_send(precision, seed) < most
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only they have most of the pieces, which makes 3.93")

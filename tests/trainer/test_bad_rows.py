@@ -114,19 +114,26 @@ def test_whole_passes_get_gradients_and_steer_although_every_batch_has_a_bad_row
 @pytest.mark.parametrize("is_whole", [False, True])
 def test_a_batch_that_fails_does_not_end_a_pass(is_whole):
     def loss(model, batch):
-        seen.extend(batch[0][:, 0].tolist())
+        """Raises for every row of the third batch that is drawn."""
+        seen.append(some := set(batch[0][:, 0].tolist()))
+        if len(seen) > 2 and some & seen[2]:
+            raise ValueError("a bad row")
         return raising(model, batch)
 
-    seen, data = [], rows()
-    data.features[:, 0], data.features[128:130, 1] = torch.arange(4000) / 1000, CODE
+    seen, errors, data = [], [], rows()
+    data.features[:, 0] = torch.arange(4000) / 1000
     gradients = gradients_of(task_with(loss), stream(data))
     source, aligner = TaskSource(gradients, gradients._model, 0, None), MagicMock(wanted_rows=64, round=0)
+    assert gradients.objective  # whose checks call the loss
+    seen, gradients.on_error = [], errors.append
     for _ in range(10):
         if is_whole:
-            assert source.begin_pass(Steering(), 64) and source.backward().rows >= 62
+            assert source.begin_pass(Steering(), 64) and source.backward().rows == 64
         else:
             gradients.add_to(aligner)
-    assert max(seen) > 0.7 and aligner.add_gradient.call_count == 10 * (not is_whole)
+    assert len(seen[2]) == 64 and len(errors) == 1
+    assert len(set().union(*seen)) == 11 * 64  # so no batch came twice
+    assert [call.args[0] for call in aligner.add_gradient.call_args_list] == [64] * 10 * (not is_whole)
 
 
 @pytest.mark.parametrize(("part", "gap"), [("features", math.nan), ("labels", -100)])

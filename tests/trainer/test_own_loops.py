@@ -2,7 +2,8 @@
 
 import itertools
 import json
-import re
+from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -12,6 +13,7 @@ from torch.utils.data import DataLoader, Dataset, TensorDataset
 
 import skerry
 from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.own_loop import _Draws
 from tests.trainer import task
 from tests.trainer.loops import Subclass, Wrapper, plain, with_closure
 from tests.trainer.sites import running_fleet, wait_until
@@ -75,12 +77,20 @@ class OneUnreadable(Dataset):
 
 def reads_a_bad_row(path):
     model, optimizer, _ = parts()
-    with skerry.join(path, model, optimizer, rows=400) as run:
+    drawn, draw = [], _Draws.__iter__
+
+    def noted(sampler):
+        for rows in draw(sampler):
+            drawn.append(rows)
+            yield rows
+
+    with patch.object(_Draws, "__iter__", noted), skerry.join(path, model, optimizer, rows=400) as run:
         for features, labels in run.batches(DataLoader(OneUnreadable(), 16)):
             optimizer.zero_grad()
             cross_entropy(model(features), labels).backward()
             optimizer.step()
         run.final_model()
+    Path(path, "drawn.json").write_text(json.dumps(drawn))
 
 
 def validates_by_steps(path):
@@ -168,9 +178,10 @@ def test_the_first_bad_batch_rolls_everything_back_and_later_ones_are_skipped(fl
 def test_a_batch_that_cannot_be_read_is_counted_and_is_no_step(fleet):
     site = fleet["bad row"]
     trainer = site.status.trainer
-    epochs = (trainer.steps + trainer.skipped_batches) / 22  # three batches' rows are withheld
-    assert 0 < epochs - 1 < trainer.skipped_batches < 1.2 * epochs  # the row may also fill up an epoch's last batch
-    assert re.match(r"batch \d+: ValueError", trainer.skip_cause)
+    drawn = json.loads((site.bundle.path / "drawn.json").read_text())
+    bad = [number for number, rows in enumerate(drawn, 1) if 200 in rows]
+    assert trainer.skipped_batches == len(bad) > 0 and trainer.steps == len(drawn) - len(bad)
+    assert f"batch {bad[0]}: ValueError" in trainer.skip_cause
     assert task.SECRET not in json.dumps(site.events("skipped")) + site.output("status.json")
 
 

@@ -17,8 +17,10 @@ from skerry.formats.scorecard import FEW, Scorecard, Suspect
 from skerry.formats.setbacks import setbacks
 from skerry.learning.align.judging import OWN_PARTS, Judging
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.contract import PLAIN, Classes, Contract
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
+from skerry.tasks.objective import Objective
 from skerry.validation.evidence import evidence_of
 from skerry.verify.findings import falls, not_judged
 from skerry.verify.use import use_checks
@@ -48,11 +50,21 @@ def by_name(card):
     return {each.name: each for each in card.classes}
 
 
-@pytest.mark.parametrize("form", [torch.clone, lambda x: 10 * x, lambda x: x.log_softmax(1)])
-def test_summed_counts_give_the_figures_of_the_pooled_rows(form):
+@pytest.mark.parametrize(
+    ("form", "contract"),
+    [
+        (torch.clone, PLAIN),
+        (lambda x: 10 * x, PLAIN),
+        (lambda x: x.softmax(1), Contract(Classes(), outputs=torch.log)),
+        (lambda x: x.log_softmax(1), PLAIN),
+    ],
+)
+def test_summed_counts_give_the_figures_of_the_pooled_rows(form, contract):
     labels = labels_of(8000)
     outputs = {name: form(outputs_for(labels, 3, lead)) for name, lead in zip(MODELS, (3, 2, 1), strict=True)}
-    card = fleet_of(sites_of(labels, outputs, 4)).card
+    objective, identity = Objective("classes", contract=contract), linear(torch.eye(3).tolist())
+    scores = {name: objective.outputs(identity, objective.parts((each, labels))) for name, each in outputs.items()}
+    card = fleet_of(sites_of(labels, scores, 4)).card
     assert len(card.classes) == 3 and msgspec.json.decode(msgspec.json.encode(card), type=Scorecard) == card
     for model, each in outputs.items():
         logs = each.log() if each.min() >= 0 else each
