@@ -101,7 +101,7 @@ def test_the_time_of_roll_calls_counts_towards_the_end():
 TOO_SLOW = pytest.mark.xfail(strict=True, reason="the passes give up only a fifth of their time")
 
 
-@pytest.mark.parametrize("speed", [0.45, pytest.param(0.4, marks=TOO_SLOW)])
+@pytest.mark.parametrize("speed", [0.45, 0.4, pytest.param(0.3, marks=TOO_SLOW)])
 def test_a_fleet_whose_links_are_all_slower_than_planned_ends_by_its_deadline(speed):
     plan = Setting(SITES, 8, duration_s=1800, turns="whole", passes=None, steps=4, coarse=True).plan()
     with simulate(plan, 0, parts=8) as fleet:

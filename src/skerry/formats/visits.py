@@ -7,6 +7,7 @@ from msgspec import UNSET, Struct, UnsetType
 from skerry.formats.whole import WholeSettings
 
 LAST_CELLS = 3
+LINK_SHARE = 0.85  # of its rate, that a busy link carries
 CHANGES_KEPT = 4  # of each view. A whole view costs about as much as one more
 
 

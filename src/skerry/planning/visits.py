@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.visits import VisitPlan
+from skerry.formats.visits import LINK_SHARE, VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
@@ -36,7 +36,6 @@ SEATS_SHARE = (
 VIEW_CHANGES = 3.3  # what a cell's view costs a new owner, in the mean
 STANDING_WORTH = 1.06  # in bytes, since a standby saves steps also where no outages are expected
 ROUND_TRIPS = 12
-LINK_SHARE = 0.85  # of its rate, that a busy link carries
 ROW_S_A_VALUE = 3e-10  # a guess at a processor's time for each row of a gradient
 OUTAGE_DELAY = 2.7  # of a visit, for each share of the time offline, if outages last about a visit
 ABSENCE_SHARE = 0.03  # of the passes' time

@@ -16,7 +16,7 @@ from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Presence, RollCall, Roster, Wanted
-from skerry.formats.visits import cell_of
+from skerry.formats.visits import LINK_SHARE, cell_of
 from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
@@ -120,7 +120,8 @@ def _timed(setting: Setting, course: Course, clock: RunClock) -> Course:
     """A wait for absent sites takes no passes."""
     plan, since_s = setting.context.plan, clock.elapsed_s() - clock.cutoff_s - course.held_s
     course = replace(course, is_overdue=clock.is_overdue())
-    return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, setting.ending_s)
+    ending_s = setting.ending_s / LINK_SHARE  # as in the forecast of a visit, by which it is scaled
+    return rules.timed(setting.plan, course, since_s, plan.duration_s - plan.cutoff_s, ending_s)
 
 
 async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) -> Baton:
@@ -165,7 +166,9 @@ async def _roster(
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
     senders = [site for site, size in sizes.items() if size]
-    fit = {site: each.spare_bytes for site, each in owners.items() if not (each.is_slow or each.cannot_own)}
+    are_all_slow = 2 * sum(each.is_slow for each in able.values()) >= len(able)  # so a new owner would be no quicker
+    fit = {site: each.spare_bytes for site, each in owners.items() if not each.cannot_own}
+    fit = {site: each for site, each in fit.items() if are_all_slow or not owners[site].is_slow}
     spared = awaited if 2 * len(awaited) < len(spares) else ()  # all would go at their pace
     fit |= {site: spares[site] for site in line if site in spares and site not in spared}
     seated, lots = with_missed_calls(replace(baton, course=course), fit), []
