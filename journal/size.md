@@ -53,6 +53,9 @@ Small cells cost more for each visit, since what a pass costs its owners is shar
 So fewer members are the best way to save bytes, and fewer passes the worst. Half of the passes' bytes cost 0.6 or 0.7, and chosen rows more than win that back where sites have rows to spare.
 **Half of the budget does not yet buy today's accuracy,** since it leaves the passes a third of their bytes.
 
+On the shipped code with standing owners, `gearbox` on 2.5 models scored **94.0** before the seal, where 0.10.0 scored 98.6 on five. That is one run on seed 811, from the initial weights, with all of each site's rows, cells of 16 and shifts of 5.
+It made 482 passes on 1.19 models, of which keeping states and views took 0.35. Its alarm for forgetting was switched off.
+
 ## What gained nothing
 
 At 0.6M in the twin. [Shifts](shifts.md#rivals-that-need-no-new-order-of-cells) has the ideas for views.

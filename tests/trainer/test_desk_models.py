@@ -9,6 +9,7 @@ from torch.utils.data import DataLoader, TensorDataset
 
 import skerry
 from skerry.daemon.desk import READING
+from skerry.learning.whole import choosing, task_source
 from skerry.tasks.model import restore
 from skerry.trainer.initial import site_task
 from skerry.trainer.jobs import train
@@ -167,11 +168,15 @@ async def rows_of_passes(tmp_path, within_s, **training):
 
 @pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy"])
 @in_loop
-async def test_a_pass_takes_the_rows_that_it_has_time_for_and_none_that_is_withheld(tmp_path, metric):
+async def test_a_pass_takes_the_rows_that_it_has_time_for_and_none_that_is_withheld(tmp_path, metric, monkeypatch):
+    """The first pass takes rows in turn. Chosen ones count by their weights, here as in the last passes."""
+    weights, weighted = [torch.ones(512)], task_source.weighted
+    monkeypatch.setattr(choosing, "LEANING", 0.0)
+    monkeypatch.setattr(task_source, "weighted", lambda model, each: weights.append(each) or weighted(model, each))
     passes, labels, withheld, reading = await rows_of_passes(tmp_path, 100, metric=metric)
     assert {len(rows) for rows in passes} == {512}
     assert withheld and not withheld & {row for rows in passes for row in rows}
-    assert float(labels[torch.tensor(passes)].float().mean()) == pytest.approx(
+    assert float((labels[torch.tensor(passes).flatten()] * torch.cat(weights)).mean()) == pytest.approx(
         0.5 if reading.classes else 0.1, abs=0.05
     )
     assert bool(reading.classes) == (metric == "balanced_accuracy")
