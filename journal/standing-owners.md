@@ -85,6 +85,7 @@ With eight lots at 600 sites the two are about equal, and the planner's estimate
 | Owners retired too late, could not pay for their last gradients, and their classes were unlearned: 82 for 97 in a small fleet. Bytes were compared after a cap at the roll call's median, which was itself poor | Seats go by uncapped bytes, less what the site's own visits will cost |
 | Cheaper passes reached the limit of 1.25 times the plan, so none were left to learn returning classes again: 95.3 for 97.1 | Spare bytes then buy 15% more |
 | When all links were slower than planned, every owner reported itself slow and was replaced in every visit | An owner's slowness counts only if most members are not slow too |
+| A slow link that only its timings showed kept its seat, and owned in other cells' visits | Owners report their timings to every caller |
 | All owners seemed stalled when they had only waited for one crawling link, so none was taken for slow | Only an owner's own change counts, or a step that its standby has taken from it |
 
 ## The smaller faults

@@ -1,6 +1,9 @@
 """What stories are told with."""
 
 from contextlib import contextmanager
+from dataclasses import replace
+
+import pytest
 
 from simulator.checks import Checks
 from simulator.faults import Trouble
@@ -9,6 +12,7 @@ from simulator.plans import HOUR_S, Setting
 from skerry.daemon.site import Site
 
 DAY_S = 24 * HOUR_S
+SEATINGS = pytest.mark.parametrize("is_standing", [True, False], ids=["standing", "visiting"])
 
 
 @contextmanager
@@ -42,3 +46,8 @@ def status(fleet, site):
 
 def holders(fleet, site):
     return [site, *fleet.topology.keepers(site)[:3]]
+
+
+def seat(monkeypatch, scenarios, is_standing):
+    """The module's seeds get these owners, whatever they would draw."""
+    monkeypatch.setattr(scenarios, "with_seating", lambda setting, _: replace(setting, is_standing=is_standing))

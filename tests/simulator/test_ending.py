@@ -17,7 +17,7 @@ from skerry.formats.align import GIVEN_UP, Outcome, TurnReport
 from skerry.formats.messages import ORDERER, Finish
 from skerry.merge.align.stage import Align
 from skerry.merge.visits.course import NO_RESULT
-from tests.simulator.telling import DAY_S, run_to, status, story
+from tests.simulator.telling import DAY_S, SEATINGS, run_to, status, story
 
 KINDS = pytest.mark.parametrize(("whole", "cells"), [(True, 2), (False, 1), (False, 3)])
 
@@ -315,13 +315,15 @@ def test_a_fault_that_heals_costs_no_passes(whole, seed):
     assert not healing.run_seed(seed, whole=whole)[0].broken
 
 
-def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step():
-    with fleet_of(True, 2, parts=1, is_standing=False) as (fleet, trouble):
+@SEATINGS
+def test_a_holder_that_pauses_briefly_while_it_sends_a_large_state_loses_no_step(is_standing):
+    with fleet_of(True, 2, parts=1, is_standing=is_standing) as (fleet, trouble):
         make_passes(fleet, 4)
         fleet.run_for(5)
         fleet.timeline.after(6, trouble.pause(fleet.events("visit_stepped")[-1].site))
         make_passes(fleet, 6)
-        assert len(fleet.events("visit_stepped")) == 6
+        numbers = [event.fields["number"] for event in fleet.events("visit_stepped")]
+        assert (sorted(set(numbers)) if is_standing else numbers) == [1, 2, 3, 4, 5, 6]  # a standby may repeat one
 
 
 def test_an_owner_without_a_standby_that_pauses_briefly_is_not_replaced():

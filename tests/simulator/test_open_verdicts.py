@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from simulator import healing
 from simulator.healing import run_seed
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting
@@ -18,7 +19,7 @@ from skerry.merge.seal.proposer import Proposer
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.verify.use import use_checks
 from tests.simulator.given import sealing
-from tests.simulator.telling import contributors, run_to, status
+from tests.simulator.telling import SEATINGS, contributors, run_to, seat, status
 
 AWAY = 2
 
@@ -159,7 +160,9 @@ def test_verify_fails_an_average_without_a_rival_and_not_one_that_won(passes, ch
     assert aligned_check(fleet.finals[0].manifest) == check
 
 
-def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes():
+@SEATINGS
+def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes(monkeypatch, is_standing):
+    seat(monkeypatch, healing, is_standing)
     outcome, _ = run_seed(33001706, whole=True)
     assert not outcome.broken
 

@@ -6,7 +6,7 @@ from simulator.desk import StandInDesk, _steering
 from simulator.orders import give_order
 from simulator.plans import HOUR_S, planned_passes
 from simulator.visit_checks import mean_steps, sealed_states
-from tests.simulator.telling import DAY_S, run_to, story
+from tests.simulator.telling import DAY_S, SEATINGS, run_to, story
 
 
 def visiting(cells, cell_size, **setting):
@@ -19,10 +19,10 @@ def run_to_visit(fleet, number):
     assert fleet.run_until(lambda: history[-1].name == "visit" and history[-1].fields["number"] == number, DAY_S)
 
 
-def hang_steps(monkeypatch, visit, parts):
+def hang_steps(monkeypatch, visit, parts, *, once=True):
     async def total(desk, part, gradients, steering, original=StandInDesk.total):
-        if _steering(steering).visits == visit and part in parts and part not in hung:
-            hung[part] = desk._site
+        if _steering(steering).visits == visit and part in parts and not (once and part in hung):
+            hung.setdefault(part, desk._site)
             await asyncio.Future()
         return await original(desk, part, gradients, steering)
 
@@ -65,9 +65,10 @@ def test_only_one_visit_waits_for_a_step_that_hangs(monkeypatch):
         assert hung and min(steps) >= max(steps) - 2
 
 
-def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
-    hung = hang_steps(monkeypatch, 2, range(5))
-    with visiting(2, 5, parts=5, is_standing=False) as (fleet, trouble):
+@SEATINGS
+def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch, is_standing):
+    hung = hang_steps(monkeypatch, 2, range(5), once=not is_standing)  # or the standby would make them
+    with visiting(2, 5, parts=5, is_standing=is_standing) as (fleet, trouble):
         run_to_visit(fleet, 2)
         for site in range(10):
             give_order(fleet, site, fleet.cutoff_s, quick=True)
@@ -79,7 +80,8 @@ def test_steps_that_were_promised_and_never_made_are_not_stated(monkeypatch):
         manifest = fleet.finals[0].manifest
         assert manifest.corrections[0].passes == mean_steps(fleet, manifest) == 1
         sent = [{event.site for event in fleet.events("visit_sent") if event.fields["number"] == n} for n in (1, 2)]
-        assert sent[1] and sent[0] <= set(fleet.plan.cells[0]) and len(sent[0]) >= 4
+        least = 3 if is_standing else 4  # that have the average by the first roll call
+        assert sent[1] and sent[0] <= set(fleet.plan.cells[0]) and len(sent[0]) >= least
         called_s = fleet.events("visit_offered")[0].time_s
         ready = {event.site for event in fleet.events("averaged") if event.time_s < called_s}
         assert ready & set(fleet.plan.cells[0]) <= sent[0]

@@ -1,6 +1,5 @@
 """Faults of a lot's owner and its standby. Every story also passes the checks of the promises."""
 
-from dataclasses import replace
 from random import Random
 
 import pytest
@@ -11,7 +10,7 @@ from simulator.plans import HOUR_S, planned_passes
 from simulator.visit_checks import mean_steps, sealed_states
 from skerry.budget.meter import Purpose
 from skerry.merge.visits.states import LOST_VISITS
-from tests.simulator.telling import DAY_S, contributors, run_to, story
+from tests.simulator.telling import DAY_S, SEATINGS, contributors, run_to, seat, story
 
 LOTS = 4
 
@@ -155,8 +154,8 @@ def test_outages_around_the_cutoff_exclude_only_the_dead(spell_s):
         assert contributors(fleet) == set(range(1, 18))
 
 
-@pytest.mark.parametrize("is_standing", [True, False])
+@SEATINGS
 @pytest.mark.parametrize("seed", [32002910, 31001739], ids=["half of a cell's disks are full", "an owner is busy"])
 def test_faults_that_once_cost_steps(monkeypatch, seed, is_standing):
-    monkeypatch.setattr(healing, "with_seating", lambda setting, _: replace(setting, is_standing=is_standing))
+    seat(monkeypatch, healing, is_standing)
     assert not healing.run_seed(seed, whole=True)[0].broken

@@ -16,7 +16,7 @@ from simulator.transport import SimulatedTransport
 from skerry.budget.meter import Purpose
 from skerry.merge.visits import caller
 from skerry.merge.visits.gauge import Gauge
-from tests.simulator.telling import DAY_S, run_to
+from tests.simulator.telling import DAY_S, SEATINGS, run_to, seat
 
 SITES, LAPS = 24, 12
 
@@ -36,11 +36,12 @@ def run_visits(fleet):
 
 
 @pytest.mark.parametrize("packet_loss", [0, 0.03])
-def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(monkeypatch, packet_loss):
+@SEATINGS
+def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(monkeypatch, packet_loss, is_standing):
     monkeypatch.setattr(SimulatedTransport, "is_slow", lambda *_: False)  # short transfers strain no connection
     judged, original = Counter(), caller._slow
     monkeypatch.setattr(caller, "_slow", lambda *given: judged.update(found := original(*given)) or found)
-    with simulate(planned(room=0.9, is_standing=False), 0, parts=4) as fleet:
+    with simulate(planned(room=0.9, is_standing=is_standing), 0, parts=4) as fleet:
         slow = {cell[3] for cell in fleet.plan.cells}
         for site in slow:
             Trouble(fleet).slow_down(site, 0.1)
@@ -48,16 +49,19 @@ def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(m
         run_visits(fleet)
         owners = {event.site for event in fleet.events("visit_owned") if event.fields["number"] > 3}
     assert not owners & slow and {site for site, visits in judged.items() if visits > 1} == slow
+    assert is_standing or owners == set(range(SITES)) - slow
 
 
-def test_a_member_that_its_timings_call_slow_owns_nothing_even_with_time_to_spare(monkeypatch):
+@SEATINGS
+def test_a_member_that_its_timings_call_slow_owns_nothing_even_with_time_to_spare(monkeypatch, is_standing):
     rates = defaultdict(cycle([1, 2_000_000, 2_000_000]).__next__)
     monkeypatch.setattr(Gauge, "best_bytes_s", property(rates.__getitem__))
-    with simulate(planned(room=10, is_standing=False), 0, parts=4) as fleet:
+    with simulate(planned(room=10, is_standing=is_standing), 0, parts=4) as fleet:
         run_visits(fleet)
         gauges = (machine.incarnation.site.align.visits._calls.gauge for machine in fleet.machines)
         quick = {site for site, gauge in enumerate(gauges) if gauge.best_bytes_s > 1}
-        assert {event.site for event in fleet.events("visit_owned")} == quick < set(range(SITES))
+        owners = {event.site for event in fleet.events("visit_owned")}
+        assert owners <= quick < set(range(SITES)) and (is_standing or owners == quick)
 
 
 def test_a_member_that_only_its_timings_call_slow_is_still_waited_for(monkeypatch):
@@ -112,7 +116,9 @@ def test_a_fleet_whose_links_are_all_slower_than_planned_ends_by_its_deadline(sp
         assert fleet.finals[0].manifest.corrections[0].passes > planned_passes(plan) / 2
 
 
-def test_a_churning_fleet_that_would_end_in_time_keeps_its_passes():
+@SEATINGS
+def test_a_churning_fleet_that_would_end_in_time_keeps_its_passes(monkeypatch, is_standing):
+    seat(monkeypatch, weather, is_standing)
     assert weather.run_seed(42027, whole=True)[0].broken is None
 
 

@@ -146,7 +146,8 @@ async def _roster(
     """`present` has the members' answers, and `owners` those of sites in other cells."""
     context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
     able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
-    slow = _slow(able, median(context.plan.sites[site].up_bytes_s for site in context.members))
+    planned_bytes_s = median(context.plan.sites[site].up_bytes_s for site in context.members)
+    slow, least_bytes_s = _slow(able, planned_bytes_s), _least_bytes_s({**owners, **able}, planned_bytes_s)
     carriers = {site: each for site, each in able.items() if site not in slow}
     line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
@@ -168,6 +169,7 @@ async def _roster(
     senders = [site for site, size in sizes.items() if size]
     are_all_slow = 2 * sum(each.is_slow for each in able.values()) >= len(able)  # so a new owner would be no quicker
     fit = {site: each.spare_bytes for site, each in owners.items() if not each.cannot_own}
+    fit = {site: each for site, each in fit.items() if not 0 < owners[site].best_bytes_s < least_bytes_s}
     fit = {site: each for site, each in fit.items() if are_all_slow or not owners[site].is_slow}
     spared = awaited if 2 * len(awaited) < len(spares) else ()  # all would go at their pace
     fit |= {site: spares[site] for site in line if site in spares and site not in spared}
@@ -224,9 +226,14 @@ def _last_roster(baton: Baton, caller: int, line: Sites, present: Mapping[int, P
     return Roster(replace(baton, course=replace(course, closings=closings)), caller, tuple(order), writers=writers)
 
 
+def _least_bytes_s(sites: Mapping[int, Presence], planned_bytes_s: float) -> float:
+    """Lost packets or small messages keep all downloads below the plan, so sites are compared with each other too."""
+    timed = [each.best_bytes_s for each in sites.values() if each.best_bytes_s]
+    return SLOW_RATE * min(planned_bytes_s / 2, median(timed or [0]))
+
+
 def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
-    """Lost packets or small messages keep all downloads below the plan, so members are compared with each other too."""
-    usual = min(planned_bytes_s / 2, median([each.best_bytes_s for each in able.values() if each.best_bytes_s] or [0]))
-    slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < SLOW_RATE * usual]
+    least_bytes_s = _least_bytes_s(able, planned_bytes_s)
+    slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < least_bytes_s]
     unable = [site for site, each in able.items() if each.cannot_own]  # those that waited for one may seem slow too
     return next((some for some in (sorted({*slow, *unable}), unable) if 2 * len(some) < len(able)), [])

@@ -294,6 +294,7 @@ class Visits:
         cannot_own = bool(is_apart or self._store.failure or not lineages or self._owners.has_stalled(number))
         cannot_own |= not self._calls.gauge.best_bytes_s and context.health.pace(context.me) is Pace.SLOW
         presence = Presence(known, True, spare_bytes=spare_bytes, is_slow=is_slow, cannot_own=cannot_own)
+        presence = replace(presence, best_bytes_s=self._calls.gauge.best_bytes_s)
         if peer not in context.members:  # so its own visit may still be going on
             return presence
         if self._spared and number > self._spared[0]:
@@ -309,7 +310,6 @@ class Visits:
             is_coming=reading is None and self._around.is_trainer_coming(),
             was_awaited=self._was_awaited,
             is_slow=is_slow or (self._was_late and is_late),
-            best_bytes_s=self._calls.gauge.best_bytes_s,
             can_write=self._writer.is_able,
             has_refused=self._writer.has_refused,
             has_failed=is_apart or self._has_failed(),
