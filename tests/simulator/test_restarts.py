@@ -79,8 +79,9 @@ def test_a_site_names_the_pause_that_outlasts_its_broken_connections():
     fleets = [after_broken_connections(seed) for seed in range(1, 9)]
     for waits, _ in fleets:
         assert sum("calls kept failing" in each[-1] for each in waits) > 3
-    held_up = [waits for waits, goes_on in fleets if not goes_on]
-    assert held_up and all(each[0] == "a quorum of its cell" for waits in held_up for each in waits)
+    without_quorum = [all(each[0] == "a quorum of its cell" for each in waits) for waits, _ in fleets]
+    assert sum(without_quorum) >= 7  # in the other, two sites have found one by then
+    assert all(goes_on or lacks for (_, goes_on), lacks in zip(fleets, without_quorum, strict=True))
 
 
 def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_its_bill(monkeypatch):
