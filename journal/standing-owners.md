@@ -97,6 +97,20 @@ With eight lots at 600 sites the two are about equal, and the planner's estimate
 
 Rounding the total made no difference in the one run that compared it: 95.3 with it, and 95.2 without.
 
+## Real nodes under faults
+
+An independent tester struck real fleets of 8 and 12 sites on a crowded machine, and checked each record against the promises. None of 28 records broke one, and seven of them are of 93054868. These are single runs of that commit:
+
+| Faults | Accuracy | Passes |
+| --- | --- | --- |
+| None, among 12 sites | 92.7 | 48 |
+| An owner and its standby are wiped, split and killed | 91.2 | 49 |
+| A pair is paused, all holders are killed, and a wipe and cuts follow | **77.1** | 26 |
+| 15% churn, and two sites are gone for good | **71.7,** where 0.12.0 scored 68.0 | 20 on both |
+
+So a fault that heals can still cost accuracy. The third run reached the limit of 48 s on its passes, because waiting for owners counts against that limit.
+The simulator shows it too: five pauses of the owners leave 26 passes of 45, and on 0.12.0 they leave 18 of 37. It is a known issue.
+
 ## Not tried
 
 - A standby that fetches views only when it takes over would save 1.1 bits a pass, and be about ten seconds slower then.

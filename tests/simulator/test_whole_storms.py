@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from simulator import weather
 from simulator.desk import StandInDesk
-from simulator.faults import Trouble
+from simulator.faults import Trouble, each
 from simulator.fleet import simulate
 from simulator.plans import Setting, planned_passes
 from simulator.transport import SimulatedTransport
@@ -135,3 +135,21 @@ def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_
             Trouble(fleet).slow_arithmetic(cell[3], 3)
         run_visits(fleet)
     assert min(steps[site] for site in range(16)) >= max(steps.values()) / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for owners counts against the passes' time")
+def test_owners_that_pause_again_and_again_cost_time_and_no_passes():
+    def passes(pauses):
+        plan = planned(room=1.6, is_standing=True)
+        with simulate(plan, 0, parts=4) as fleet:
+            run_to(fleet, "visit_owned")
+            for _ in range(pauses):
+                owners = {event.site for event in fleet.events("visit_owned")[-4:]}
+                heal = each(Trouble(fleet).pause, owners)
+                fleet.run_for(10 * plan.align.visits.visit_s)
+                heal()
+                fleet.run_for(2 * plan.align.visits.visit_s)
+            run_to(fleet, "visits_over")
+            return fleet.events("visits_over")[0].fields["passes"]
+
+    assert passes(5) >= 0.9 * passes(0)
