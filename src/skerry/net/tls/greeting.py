@@ -13,7 +13,7 @@ from skerry.formats.plan import Plan
 from skerry.net.addresses import Listing
 from skerry.net.frames import Malformed
 
-WIRE_VERSION = 12
+WIRE_VERSION = 13
 _DIGEST_BYTES = 8
 OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
 
