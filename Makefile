@@ -1,20 +1,29 @@
 BIN := .venv/bin
+PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest
 # Many tests run a fleet of processes against the clock, so each worker gets about four cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # These only compute, on virtual time or on none, so they take whatever the fleets leave of each core.
 SIMULATED := tests/simulator tests/learning tests/whole tests/planning
 
-.PHONY: demo quick test lint install
+.PHONY: demo quick test test-simulated test-fleets test-others lint install
 
 demo: install
 	$(BIN)/skerry demo
 
 quick: install
-	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(shell nproc) -m "not slow"
+	$(PYTEST) -n $(shell nproc) -m "not slow"
 
 test: lint
-	OMP_NUM_THREADS=1 nice -n 19 $(BIN)/pytest -n $(shell nproc) $(SIMULATED) & \
-	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(JOBS) $(SIMULATED:%=--ignore=%); status=$$?; wait $$! && exit $$status
+	$(MAKE) --jobs 3 --keep-going test-simulated test-fleets test-others
+
+test-simulated:
+	OMP_NUM_THREADS=1 nice -n 19 $(BIN)/pytest -n $(shell nproc) $(SIMULATED)
+
+test-fleets:
+	$(PYTEST) -n $(JOBS) $(SIMULATED:%=--ignore=%) -m slow
+
+test-others:
+	$(PYTEST) -n $(shell echo $$(( ($(JOBS) + 2) / 3 ))) $(SIMULATED:%=--ignore=%) -m "not slow"
 
 lint: install
 	$(BIN)/ruff check .
