@@ -28,7 +28,7 @@ from tests.ops.projects import skerry, skerry_json
 from tests.stored.make import SITES, SITES_OF_TWO_CELLS
 from tests.trainer.sites import FORKS, RealSite, free_ports
 
-RELEASES = ["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0"]
+RELEASES = ["0.2.1", *(f"0.{minor}.0" for minor in range(3, 14))]
 
 
 def since(release):
