@@ -33,7 +33,10 @@ _UPGRADE = (
     "Give skerry.join the loop's loss as loss=a_function_of_model_and_batch, or use run.loss(batch) in the loop. "
     'To align on the task\'s loss all the same, add loss="task".'
 )
-DIFFERS = f"The loop descends another loss than the task's, which the passes would tune the model on. {_UPGRADE}"
+DIFFERS = (
+    "The loop descends another loss than the task's, which the passes would tune the model on. (It also looks so if "
+    f"the loop draws random numbers before a model with dropout does.) {_UPGRADE}"
+)
 UNCHECKED = f"skerry could not check that the loop descends the task's loss, which the passes will use. {_UPGRADE}"
 
 Gradients = dict[str, Tensor]

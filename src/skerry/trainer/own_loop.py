@@ -173,10 +173,11 @@ def _check_uses_the_model(objective: Objective, model: nn.Module, batch: Any) ->
 def _unlike_the_task(task: Task, objective: Objective) -> BadInput:
     stated = f"predicts=skerry.{(objective.kind or 'other').title()}()"
     return BadInput(
-        f"The loop's loss does not compare the model's outputs with the labels as {objective.kind}, so the scores "
-        f"would be wrong, and so might the choice of the final model. To be judged by that loss, define it in "
-        f"{task.name} as loss(model, batch), and {line_to_add(task.contract, 'predicts=skerry.Other()')}. If it only "
-        f"mixes or noises the rows, write {stated} instead, and add a split that does the same if it scales them."
+        f"skerry cannot see that the loop's loss compares the model's outputs with the labels as {objective.kind}. "
+        "If it does not, the scores would be wrong, and so might the choice of the final model. To be judged by that "
+        f"loss, define it in {task.name} as loss(model, batch), and "
+        f"{line_to_add(task.contract, 'predicts=skerry.Other()')}. If it only mixes or noises the rows, or calls the "
+        f"model's parts in place of the model, write {stated} instead. If it scales the rows, add a split that does so."
     )
 
 
