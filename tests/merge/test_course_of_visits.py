@@ -18,12 +18,15 @@ def run(
     unseen_s=lambda _: 0,
     merge_s=1e9,
     finishers=None,
+    is_calm=lambda _: True,
+    departures=0,
 ):
     """Returns the last course, the bytes that each cell's members have left, and each visit's share.
 
     `unseen_s` is the time since the cutoff that no visit has counted, by the clock of a visit's caller.
     """
     course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
+    course = replace(course, departures=departures)
     for number in range(10_000):
         if is_dark(cell := number % CELLS, number // CELLS):
             course = rules.darkened(course, cell, 0)
@@ -33,7 +36,8 @@ def run(
         if rules.is_over(plan, course):
             return course, left, shares
         if course.affords[cell] >= 1:
-            before, course = course.progress, rules.ended(rules.begun(plan, course, cell), took_s(number))
+            before, course = course.progress, rules.begun(plan, course, cell)
+            course = rules.ended(course, took_s(number), is_calm=is_calm(number))
             left[cell] -= cost
             if finishers is not None and course.is_finishing:
                 finishers.setdefault(cell, course.progress)
@@ -53,6 +57,13 @@ def test_the_rate_has_fallen_when_the_bytes_are_spent_whatever_a_visit_costs(cos
 
 def test_an_outage_costs_no_passes():
     assert run(took_s=lambda number: 1e5 if number == 40 else 10)[0].passes == run()[0].passes
+
+
+@pytest.mark.parametrize(("departures", "passes"), [(0, 200), (100, LAPS * CELLS)])
+def test_waits_for_absent_sites_are_made_up_and_under_churn_as_far_as_was_planned(departures, passes):
+    struck = {"took_s": lambda number: 50 if number % 2 else 20, "is_calm": lambda number: not number % 2}
+    course, _, shares = run(cost=500, departures=departures, **struck)
+    assert course.passes == pytest.approx(passes, abs=2) and course.progress > 0.99 and max(shares) < 0.01
 
 
 def test_a_cell_that_was_dark_makes_its_visits_later():

@@ -137,7 +137,6 @@ def test_a_member_whose_processor_is_three_times_slower_is_in_half_of_its_cells_
     assert min(steps[site] for site in range(16)) >= max(steps.values()) / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for owners counts against the passes' time")
 def test_owners_that_pause_again_and_again_cost_time_and_no_passes():
     def passes(pauses):
         plan = planned(room=1.6, is_standing=True)

@@ -49,6 +49,9 @@ class Course(Message, frozen=True):
     departures: Count = 0  # roll calls that have missed a member which the one before had found
     skips: Count = 0  # visits that dark cells have not taken
     was_set_back: bool = False  # for classes that have returned, so the visits may go on for longer
+    lost_s: float = 0.0  # of `elapsed_s`, what went into waiting for sites that were away
+    calm_s: float = 0.0  # how long a visit has taken when none was
+    counted_s: float = 0.0  # `elapsed_s - lost_s` at the end of the last visit
 
 
 class Baton(Message, frozen=True):

@@ -7,6 +7,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from itertools import chain
 from statistics import median
 from typing import TypeVar
 
@@ -45,6 +46,7 @@ async def call(
     context.emit("visit_calling", number=baton.number)
     calling_owners = tasks.spawn(_call_owners(setting, tasks, baton))
     quorum, waits = majority(len(context.members)), context.backoff(1 / 8, growth=1.5)
+    has_waited = False
     while True:
         asked = (context.peers.try_ask(s, RollCall(baton.number), Presence, calls.purpose) for s in context.members)
         asking = dict(zip(context.members, map(tasks.spawn, asked), strict=True))
@@ -64,13 +66,15 @@ async def call(
             return None
         is_ready = ready >= READY_SHARE * expected or now() - began > LONGEST_WAIT_S or is_ordered()
         if len(present) < quorum or not is_ready:
+            has_waited = True
             await waits.sleep()
         elif not (await asyncio.wait([calling_owners], timeout=calls.prompt_s))[1]:
             break
         else:  # the members' promises would run out meanwhile, so they are asked again
             await asyncio.wait([calling_owners])
     owners = calling_owners.result()
-    course = _timed(setting, rules.delayed(baton.course, now() - began), clock)
+    is_lost = has_waited or not {*context.members, *chain(*baton.seats)} <= {*present, *owners}
+    course = _timed(setting, rules.delayed(baton.course, now() - began, is_lost=is_lost), clock)
     baton = replace(baton, course=rules.ordered(course) if is_ordered() else course)
     roster = await _roster(setting, baton, present, owners)
     seated = [site for lot in roster.lots for site in lot.owners]

@@ -109,6 +109,10 @@ class Calls:
         """By the site's last call to it."""
         return self._gone_at.get(peer, -math.inf) <= self._peers.heard_at(peer, -math.inf)
 
+    def has_missed_any(self, since: float) -> bool:
+        """Whether the site has since found a peer gone, or has been offline itself."""
+        return max([self.back_at, *self._gone_at.values()]) >= since
+
     async def until_any_is_back(self, peers: Collection[int], timeout_s: float) -> None:
         until_s = now() + timeout_s
         while now() < until_s and not any(map(self.is_there, peers)):

@@ -2,6 +2,7 @@
 
 Each visit takes an even share of the progress that is left, among the visits that the fleet can still make. That number
 follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
+Time that went into waiting for absent sites is made up, so a fault delays the run and takes no passes from it.
 """
 
 from collections.abc import Collection
@@ -20,8 +21,7 @@ CHURN = "sites kept leaving, which took time and bytes, so fewer passes were mad
 NO_RESULT = "the weights that the passes led to were not finite"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
 RELEARNING_SHARE = 0.15  # of the planned passes, that spare bytes can also buy once absent classes are back
-WHOLE_SHARE = 0.9  # with fewer, aligning was cut short, so lost steps are made up even if the run is then late
-CHURNS_SHARE = 0.85  # and what the time that sites' comings and goings take cannot cut
+WHOLE_SHARE = 0.9  # with fewer, aligning was cut short
 LEAST_DEPARTURES, DEPARTURES_SHARE = 3, 0.2  # of the visits: more than any single fault explains
 CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
 RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
@@ -34,7 +34,7 @@ FINISHING = 0.85  # of the progress: members that send after this, or in the las
 
 
 def first(plan: VisitPlan, cells: int) -> Course:
-    return Course((float(plan.laps),) * cells, plan.visit_bytes, plan.visit_s)
+    return Course((float(plan.laps),) * cells, plan.visit_bytes, plan.visit_s, calm_s=plan.visit_s)
 
 
 def counted(course: Course, cell: int, spares: Collection[float], costs: Collection[float]) -> Course:
@@ -55,7 +55,9 @@ def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
 
 def darkened(course: Course, cell: int, took_s: float) -> Course:
     """The cell has not taken its visit. Finding that out again costs time in every lap, so that counts."""
-    course = delayed(course, took_s) if cell in course.dark else replace(course, dark=(*course.dark, cell))
+    course = (
+        delayed(course, took_s, is_lost=True) if cell in course.dark else replace(course, dark=(*course.dark, cell))
+    )
     return skipped(replace(course, skips=course.skips + 1), cell)
 
 
@@ -107,7 +109,7 @@ def visits_left(plan: VisitPlan, course: Course) -> int:
 
 
 def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
-    left, limits = visits_left(plan, course), _limits(plan, course)
+    left, limits = visits_left(plan, course), _limits(plan, course) | {LATE: _by_the_clock(plan, course)}
     trouble = min(limits, key=limits.__getitem__)
     if trouble != LATE and course.trouble in (DARK, NO_TRAINERS):
         trouble = course.trouble
@@ -117,18 +119,30 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
     return replace(course, progress=progress, earlier_progress=course.progress, trouble=trouble)
 
 
-def ended(course: Course, took_s: float, steps: float | None = None, *, has_stepped: bool = True) -> Course:
+def ended(
+    course: Course, took_s: float, steps: float | None = None, *, has_stepped: bool = True, is_calm: bool = True
+) -> Course:
     """The mean weight has now had `steps`: by default, one more. Until the deadline, a visit without any is made up."""
     took_s = min(took_s, LONGEST * course.visit_s)
     if not (has_stepped or course.is_overdue):
         return replace(idled(course), progress=course.earlier_progress)
+    passes = course.passes + 1 if steps is None else max(round(steps), int(steps > 0))
+    elapsed_s, lost_s, calm_s = course.elapsed_s + took_s, course.lost_s, course.calm_s or course.visit_s
+    whole_s = min(elapsed_s - lost_s - course.counted_s, LONGEST * course.visit_s)  # with its roll call
+    if is_calm and passes == course.passes + 1:
+        calm_s = _towards(course, calm_s, whole_s)
+    else:
+        lost_s = max(0.0, lost_s + whole_s - calm_s * (passes - course.passes))
     return replace(
         course,
         idle=0,
         tries=course.tries + 1,
-        passes=course.passes + 1 if steps is None else max(round(steps), int(steps > 0)),
+        passes=passes,
         visit_s=_towards(course, course.visit_s, took_s),
-        elapsed_s=course.elapsed_s + took_s,
+        elapsed_s=elapsed_s,
+        lost_s=lost_s,
+        calm_s=calm_s,
+        counted_s=elapsed_s - lost_s,
     )
 
 
@@ -140,11 +154,12 @@ def set_back(plan: VisitPlan, course: Course, progress: float) -> Course:
     return replace(course, progress=min(course.progress, max(progress, earliest)))
 
 
-def delayed(course: Course, took_s: float) -> Course:
-    """By finding a caller, or by its roll call."""
+def delayed(course: Course, took_s: float, *, is_lost: bool = False) -> Course:
+    """By finding a caller, or by its roll call. The time `is_lost` if it went into waiting for an absent site."""
     took_s = min(took_s, LONGEST * course.visit_s) if course.tries else 0.0
     visit_s = _towards(course, course.visit_s, course.visit_s + took_s)
-    return replace(course, visit_s=visit_s, elapsed_s=course.elapsed_s + took_s)
+    lost_s = course.lost_s + took_s * is_lost
+    return replace(course, visit_s=visit_s, elapsed_s=course.elapsed_s + took_s, lost_s=lost_s)
 
 
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
@@ -163,14 +178,22 @@ def cut_short(plan: VisitPlan, course: Course) -> str | None:
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     planned = plan.laps * len(course.affords)
-    left_s = plan.duration_s - course.yielded_s - course.elapsed_s
-    lost = (course.tries - course.passes) * (course.passes < WHOLE_SHARE * course.tries)
-    wasted = 2 * lost  # a lost step's own visit, and the wait for its holder in the next
-    made_up = min(left_s / course.visit_s + wasted, WHOLE_SHARE * planned - course.passes)
-    least = max(LEAST_SHARE * planned - course.tries, is_churning(course) * CHURNS_SHARE * planned - course.passes)
-    in_time = max(left_s / course.visit_s, made_up, least)
+    in_time = max(_by_the_clock(plan, course), _without_faults(plan, course), LEAST_SHARE * planned - course.tries)
     most = (MOST_SHARE + RELEARNING_SHARE * course.was_set_back) * planned
     return {None: most - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
+
+
+def _by_the_clock(plan: VisitPlan, course: Course) -> float:
+    return (plan.duration_s - course.yielded_s - course.elapsed_s) / course.visit_s
+
+
+def _without_faults(plan: VisitPlan, course: Course) -> float:
+    """The visits that there would still be time for. A fault that lasts delays the run only for the planned ones."""
+    if not (course.lost_s and course.calm_s):
+        return 0.0
+    visits = (plan.duration_s - course.yielded_s - course.elapsed_s + course.lost_s) / course.calm_s
+    is_lasting = is_churning(course) or any(course.away)
+    return min(visits, plan.laps * len(course.affords) - course.passes) if is_lasting else visits
 
 
 def _affording(course: Course, cell: int, visits: float) -> Course:

@@ -165,7 +165,8 @@ class Ring:
             if self.baton.number > after.number:
                 return True
             self._context.emit("visit_offered", number=baton.number, caller=self._context.name(found[0]))
-            offer = Offer(replace(baton, course=rules.delayed(baton.course, now() - began)))
+            is_lost = bool(tried) or now() - began > self._calls.grace_s  # so the first that was asked is away
+            offer = Offer(replace(baton, course=rules.delayed(baton.course, now() - began, is_lost=is_lost)))
             if await self._calls.fetch(found[0], offer) is not None:
                 return True
             tried.add(found[0])

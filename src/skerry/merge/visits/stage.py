@@ -385,13 +385,14 @@ class Visits:
             if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None:
                 break
         else:
-            holders = states.with_holders(baton, len(roster.views), await visit.holders())
+            holders = states.with_holders(baton, len(roster.views), newest := await visit.holders())
             took_s = now() - began + CALLING_ROUND_TRIPS * context.plan.link.round_trip_s
             before, steps = map(self._mean_steps, (baton.holders, holders))
             course = rules.idled(baton.course)
             if roster.lots:
                 course, took_s = absences.lagged(baton.course, took_s) if roster.awaited else (baton.course, took_s)
-                course = await self._hold.run(rules.ended(course, took_s, steps, has_stepped=steps != before))
+                course = rules.ended(course, took_s, steps, has_stepped=steps != before, is_calm=visit.is_calm(newest))
+                course = await self._hold.run(course)
             await self.ring.rest(course, partial(self._has_news_for, course))
             await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()

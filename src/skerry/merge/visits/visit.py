@@ -4,7 +4,7 @@ Every transfer is pulled, along a list of sites: an update comes from the member
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import count, filterfalse
 from statistics import median
 
@@ -50,6 +50,13 @@ class Visit:
     def is_late(self) -> bool:
         """Whether most owners have stepped without this site."""
         return self._is_sender and sum(map(self._share, self._unasked)) > 0.5
+
+    def is_calm(self, holders: Mapping[int, Sequence[Holder]]) -> bool:
+        """Whether no site has lately left, and every owner has made its own step."""
+        baton, makers = self.roster.baton, {part: each[0].site for part, each in holders.items()}
+        has_left = baton.missed_calls or {*marked(baton.course.missed)} - {*marked(baton.course.away)}
+        are_owners = all(makers.get(lot.parts[0]) == lot.owners[0] for lot in self.roster.lots)
+        return are_owners and not (has_left or self._calls.has_missed_any(self._began))
 
     def request(self, wanted: Wanted, *which: int, is_urgent: bool = False) -> Fetch:
         return Fetch(wanted, self.number, self.roster.caller, which, is_urgent=is_urgent)
