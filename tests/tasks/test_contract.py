@@ -232,10 +232,9 @@ def build_model(): return Net(4, 2)
     ("kind", "targets"),
     [("classes", torch.arange(8) % 3), ("flags", torch.eye(8, 3)), ("quantities", torch.arange(24.0).view(8, 3))],
 )
-@pytest.mark.parametrize("has_own_loss", [False, True])
-def test_each_rows_loss_is_that_of_the_row_alone_and_has_a_gradient(kind, targets, has_own_loss):
+def test_each_rows_loss_is_that_of_the_row_alone_and_has_a_gradient(kind, targets):
     model, features, plain = torch.nn.Linear(4, 3), torch.randn(8, 4), Objective(kind)
-    losses = Objective(kind, plain.loss if has_own_loss else None).row_losses(model, (features, targets))
+    losses = plain.row_losses(model, (features, targets))
     alone = [plain.loss(model, (features[[row]], targets[[row]])) for row in range(8)]
     torch.testing.assert_close(losses, torch.stack(alone))
     assert losses.requires_grad

@@ -18,7 +18,7 @@ from torch.nn import functional
 
 from skerry.data.batches import IGNORED, Data, Table, label_counts
 from skerry.data.devices import ranges_checked, tolerated
-from skerry.data.nested import leaves, rows_in, with_leaves
+from skerry.data.nested import leaves
 from skerry.data.types import widened
 from skerry.formats.plan import Kind
 from skerry.tasks.contract import PLAIN, Contract, Parts
@@ -89,9 +89,7 @@ class Objective:
             return self.loss(model, batch).item()
 
     def row_losses(self, model: nn.Module, batch: Any) -> Tensor:
-        """A task's own loss is called once for each row. The default one is 0 for a row without a target."""
-        if self.own_loss is not None:
-            return torch.stack([self.loss(model, row).reshape(()) for row in _each_row(batch)])
+        """By the default loss, also for a task that has its own. 0 for a row without a target."""
         outputs, targets = self.outputs(model, parts := self.parts(batch)), parts.targets
         known = are_known(targets)
         if self._has_classes(outputs, targets):
@@ -166,9 +164,3 @@ def has_class_axis(outputs: object, labels: Tensor, axis: int = -1) -> bool:
 def line_up(outputs: object, targets: Tensor) -> bool:
     """Whether there is an output in the place of each target. Only axes of length 1 may differ."""
     return isinstance(outputs, Tensor) and outputs.squeeze().shape == targets.squeeze().shape
-
-
-def _each_row(batch: Any) -> Iterator[Any]:
-    for row in range(rows := rows_in(batch)):
-        parts = (x[row : row + 1] if isinstance(x, Tensor) and x.shape[:1] == (rows,) else x for x in leaves(batch))
-        yield with_leaves(batch, parts)

@@ -17,6 +17,7 @@ from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.tasks.loading import SiteInfo
+from skerry.whole.gradients import read
 from skerry.whole.steering import Steering
 from tests.trainer.test_bad_rows import task_with
 
@@ -41,14 +42,15 @@ def cautious(kind=nn.Linear):
 
 def source_of(data, model, loss=None):
     task = task_with(loss)
+    task.kind = "classes" if loss else task.kind
     task.fleet_mix = lambda: FleetMix((0.9, 0.05, 0.05))
     gradients = TaskGradients(task, model, data, SiteInfo(0, 600, "a", "", 0), VISIT)
     return gradients, TaskSource(gradients, model, 0, None)
 
 
-def errors(data, model, pool=POOL, progress=1.0):
+def errors(data, model, pool=POOL, progress=1.0, loss=None):
     """Of 300 passes' gradients, against the length of the one on all rows that train. And that of their mean loss."""
-    gradients, source = source_of(data, model)
+    gradients, source = source_of(data, model, loss)
     model.zero_grad()
     true_loss = gradients.backward(take(gradients.training_rows, torch.arange(len(gradients.training_rows))))
     true, found, losses = model.weight.grad.clone(), [], []
@@ -108,41 +110,85 @@ def test_near_misses_count_for_more_until_the_end_and_far_ones_never(progress, n
     assert counts[10:20].min() >= 0.999 * near and counts[10:20].max() <= near**1.5 * 1.25
 
 
+@pytest.mark.parametrize("pool_rows", [100, 150, 300])
+def test_a_near_miss_counts_the_same_however_many_rows_a_site_can_score(pool_rows):
+    """Or a quick site with many rows would count for more than its share."""
+
+    def counts(rows):
+        losses = np.tile(np.r_[1.0, np.full(9, 0.01)], rows // 10)
+        chosen = (Pool(torch.arange(rows), losses).chosen(1, 100, (seed,), "classes", 0.0)[0] for seed in range(200))
+        return sum(torch.zeros(2).index_add(0, (each.numbers % 10 == 0).long(), each.weights) for each in chosen)
+
+    assert counts(pool_rows).tolist() == pytest.approx(counts(POOL * 100).tolist(), rel=0.02)
+
+
+def focal(model, batch):
+    """With a penalty on the weights, and a term that the labels say nothing of."""
+    losses = nn.functional.cross_entropy(outputs := model(batch[0]), batch[1], reduction="none")
+    return (
+        (losses * -torch.expm1(-losses)).mean() + 0.01 * model.weight.square().sum() + 0.001 * outputs.square().mean()
+    )
+
+
+def test_any_pass_has_the_gradient_of_a_tasks_own_loss_with_far_less_noise():
+    data, model = Rows(*rare_faults()), cautious()
+    (found, loss), (plain, _) = errors(data, model, progress=0.0, loss=focal), errors(data, model, 1, loss=focal)
+    assert found.mean(0).norm() < 0.03 and abs(loss) < 0.08 and found.norm() < plain.norm() / 2
+
+
 class Centred(nn.Linear):
     def forward(self, rows):
         return super().forward(rows - rows.mean(0))
 
 
-def own_loss(model, batch):
+def by_class_weights(model, batch):
     return nn.functional.cross_entropy(model(batch[0]), batch[1], torch.tensor([1.0, 9, 9]))
+
+
+def root(model, batch):
+    return nn.functional.cross_entropy(model(batch[0]), batch[1]).sqrt()
+
+
+def member_of(data, model, loss=None):
+    gradients, source = source_of(data, model, loss)
+    return gradients, Member(Replica(model, WholeSettings()), source, CodingSettings(), ROWS, 48, cells=2)
 
 
 @pytest.mark.parametrize(
     ("model", "loss", "chooses"),
     [
         (cautious, None, True),
-        (cautious, own_loss, False),
+        (cautious, focal, True),
+        (lambda: nn.Sequential(nn.BatchNorm1d(3), cautious()), None, True),
+        (cautious, by_class_weights, False),
+        (cautious, root, False),
         (lambda: cautious(Centred), None, False),
-        (lambda: nn.Sequential(nn.BatchNorm1d(3), cautious()), None, False),
     ],
-    ids=["plain", "own loss", "centred", "BatchNorm"],
+    ids=["plain", "own loss", "BatchNorm", "class weights", "root", "centred"],
 )
-def test_whatever_sees_a_whole_batch_gets_batches_of_the_sites_own_mix(model, loss, chooses):
-    data, model, shares = Rows(*rare_faults()), model(), []
-    gradients, source = source_of(data, model, loss)
-    member = Member(Replica(model, WholeSettings()), source, CodingSettings(), ROWS, 48, cells=2)
+def test_only_what_mixes_the_rows_of_a_batch_gets_them_in_turn(model, loss, chooses):
+    (gradients, member), shares = member_of(Rows(*rare_faults()), model(), loss), []
     backward = gradients.backward
     gradients.backward = lambda batch: shares.append(float((batch[1] > 0).float().mean())) or backward(batch)
     for visit in range(20):
         assert member.send(Steering(visits=visit), VISIT)
         member.choose_rows()
-        assert member.reading().trained.rows == VISIT * (POOL if chooses else 1)
+        assert member.reading().trained.rows
     assert (np.mean(shares) > 0.08) if chooses else (np.mean(shares) < 0.03)
 
 
+def test_batchnorm_measures_the_sites_own_mix_while_rows_are_chosen():
+    """The chosen faults would raise the mean by 0.3."""
+    data, model = Rows(*rare_faults()), nn.Sequential(nn.BatchNorm1d(3), cautious())
+    (_, member), block, found = member_of(data, model), Replica(model, WholeSettings()).blocks[-1], []
+    for visit in range(30):
+        found.append(read(block, member.send(Steering(visits=visit), VISIT)[-1])[0, :3])
+        member.choose_rows()
+    assert -np.mean(found, 0) == pytest.approx(data.features.mean(0).tolist(), abs=0.06)
+
+
 def test_a_slow_member_chooses_only_as_many_as_it_had_time_for_and_stops_in_time():
-    data, model = Rows(*rare_faults()), cautious()
-    member = Member(Replica(model, WholeSettings()), source_of(data, model)[1], CodingSettings(), ROWS, 48, cells=2)
+    _, member = member_of(Rows(*rare_faults()), cautious())
     member.send(Steering(), 8 * VISIT, has_time=lambda: False)
     member.choose_rows(iter([True, True, False]).__next__)
     assert member.reading().trained.rows == 3 * VISIT

@@ -63,8 +63,7 @@ class Member:
         self._compared_at = self._compared_at or steering.visits - steering.away
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
-            with replica.norms.watched():
-                loss = source.backward()
+            loss = source.backward(replica.norms.watched if replica.norms.means else None)
             is_sound = replica.add_gradient(sums, loss.rows)
             if not loss.rows:
                 break
@@ -84,10 +83,9 @@ class Member:
             return None
 
     def choose_rows(self, has_time: Callable[[], bool] = lambda: True, pool: int = POOL) -> None:
-        """After `send`, at the same weights. BatchNorm's statistics must be those of all rows, so it rules this out."""
-        if not self._replica.norms.means:
-            loss = self._source.choose(self._taken_rows, pool, has_time)
-            self._trained = loss if loss.rows else self._trained
+        """After `send`, at the same weights."""
+        loss = self._source.choose(self._taken_rows, pool, has_time)
+        self._trained = loss if loss.rows else self._trained
 
     def score_view(self) -> None:
         """After `send`, at the same weights."""

@@ -3,7 +3,7 @@
 import math
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import islice
 from typing import Any
 
@@ -12,7 +12,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.data.batches import for_model, row_count
+from skerry.data.batches import for_model, row_count, take
 from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
 from skerry.data.sifting import Drawn
@@ -21,7 +21,7 @@ from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
 from skerry.learning.retention.keeper import census_of
-from skerry.learning.whole.choosing import Batch, Pool, weighted
+from skerry.learning.whole.choosing import Batch, Pool, is_mean_of_rows, weighted
 from skerry.learning.whole.rows import draws, labels_of
 from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
@@ -29,6 +29,8 @@ from skerry.whole.steering import Loss, Steering
 
 TRIED_ROWS = 64  # on which a step is tried
 COMPARED_ROWS = 128  # drawn by their worths, on which a view is set beside the average
+
+Watch = Callable[[], AbstractContextManager[None]]
 
 
 def visit_of(steering: Steering) -> int:
@@ -100,37 +102,43 @@ class TaskSource:
             self._batches = draws(gradients.training_rows, self._batch_rows, seed, self._chances)
         return count * self._batch_rows
 
-    def backward(self) -> Loss:
-        """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting."""
+    def backward(self, watched: Watch | None = None) -> Loss:
+        """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting.
+
+        Within `watched`, the model gets a batch of the site's own mix, also if the gradient's rows are chosen.
+        """
         assert self._batches is not None
         try:
-            loss, skipped = self._chosen_gradient() or self._gradients.next_gradient(self._batches)
+            if not (found := self._chosen_gradient(self._batches, watched)):
+                with (watched or nullcontext)():
+                    found = self._gradients.next_gradient(self._batches)
         except Exception as error:
             self._batches = None  # reading has failed, which may have ended the iterator
             self.on_error(error)
             return Loss()
+        loss, skipped = found
         rows = 0 if loss is None else max(1, self._batch_rows - skipped)
         return Loss((loss or 0.0) * rows, rows)
 
     def choose(self, rows: int, pool: int, has_time: Callable[[], bool]) -> Loss:
-        """That many for the next pass, from up to `pool` times as many. Returns the pool's loss if any were chosen.
-
-        A task's own loss may compare a batch's rows, and keeping a parent's classes counts them, so neither can.
-        """
+        """That many for the next pass, from up to `pool` times as many. Returns the pool's loss if any were chosen."""
         gradients, size, self._chosen = self._gradients, self._batch_rows, []
-        if gradients.task.loss is not None or census_of(self._model) or not self._batches:
+        if pool == 1 or not (draws := self._batches) or census_of(self._model):
             return Loss()
         batches, data = max(1, round(rows / size)), gradients.training_rows
-        if (most := min(pool * batches, row_count(data) // size)) <= batches:
-            return Loss()
         with tolerated(), evaluating(self._model):
-            draws, self._batches = self._batches, None  # reading may fail, and end the iterator
+            kind, is_own = gradients.objective.kind, gradients.objective.own_loss is not None
+            most = min(pool * batches, row_count(data) // size)
+            if not kind or (most <= batches and (is_own or kind != "classes")):
+                return Loss()
+            self._batches = None  # reading may fail, and end the iterator
             scored, self._batches = Pool.scored(data, draws, gradients.row_losses, most, has_time), draws
-            if scored:
-                seed = self._site, self._visit
-                self._chosen = scored.chosen(batches, size, seed, gradients.objective.kind, self._progress)
-                return scored.loss if self._chosen else Loss()
-        return Loss()
+            if not scored or (is_own and scored.has_gaps):  # such a loss may learn from rows without a target
+                return Loss()
+            chosen = scored.chosen(batches, size, (self._site, self._visit), kind, self._progress, is_own)
+            loss = self._own_loss(scored, chosen[0]) if is_own and chosen else scored.loss
+            self._chosen = chosen if loss.rows else []
+        return loss if self._chosen else Loss()
 
     def steering_loss(self) -> Loss:
         gradients = self._gradients
@@ -162,14 +170,26 @@ class TaskSource:
         drawn = draws(gradients.training_rows, gradients.batching(TRIED_ROWS)[1], [0], None)
         return for_model(gradients.usable(next(drawn)[0]), self._model)
 
-    def _chosen_gradient(self) -> tuple[float, int] | None:
+    def _own_loss(self, pool: Pool, chosen: Batch) -> Loss:
+        """On a batch of the pool. No rows unless weights can make up for the choice."""
+        gradients, data = self._gradients, self._gradients.training_rows
+        if not is_mean_of_rows(gradients.scored, Drawn.of(data, chosen.numbers), chosen.weights):
+            return Loss()
+        rows = len(numbers := pool.numbers[: self._batch_rows])
+        return Loss(rows * gradients.scored(take(data, numbers)), rows)
+
+    def _chosen_gradient(self, draws: Iterator[tuple[Drawn, Any]], watched: Watch | None) -> tuple[float, int] | None:
         """The loss of such rows says nothing of the others."""
         if not self._chosen:
             return None
-        numbers, weights = self._chosen.pop()
-        drawn = Drawn.of(self._gradients.training_rows, numbers)
-        with weighted(self._model, weights):
-            loss, skipped = self._gradients.next_gradient(iter([(drawn, drawn.batch)]))
+        gradients, (numbers, weights) = self._gradients, self._chosen.pop()
+        drawn = Drawn.of(gradients.training_rows, numbers)
+        with weighted(gradients, self._model, weights):
+            loss, skipped = gradients.next_gradient(iter([(drawn, drawn.batch)]))
+        if loss is not None and watched:
+            _, plain = next(draws)
+            with tolerated(), watched():
+                gradients.scored(plain)
         return None if loss is None else (math.nan, skipped)
 
     def _counted(self) -> dict[int, int]:
