@@ -30,6 +30,7 @@ from skerry.whole.steering import Loss, Steering
 TRIED_ROWS = 64  # on which a step is tried
 COMPARED_ROWS = 128  # drawn by their worths, on which a view is set beside the average
 
+Taken = tuple[float | None, int]  # a batch's loss if it gave a gradient, and its rows that were skipped
 Watch = Callable[[], AbstractContextManager[None]]
 
 
@@ -178,7 +179,7 @@ class TaskSource:
         rows = len(numbers := pool.numbers[: self._batch_rows])
         return Loss(rows * gradients.scored(take(data, numbers)), rows)
 
-    def _chosen_gradient(self, draws: Iterator[tuple[Drawn, Any]], watched: Watch | None) -> tuple[float, int] | None:
+    def _chosen_gradient(self, draws: Iterator[tuple[Drawn, Any]], watched: Watch | None) -> Taken | None:
         """The loss of such rows says nothing of the others."""
         if not self._chosen:
             return None
