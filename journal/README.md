@@ -38,7 +38,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [bad-sites](bad-sites.md) | The passes and the seal give no share to a site whose rows contradict its cell's | Current |
 | [own-scores](own-scores.md) | An absent site can lose what its own model got right | Current |
 | [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Current |
-| [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows, however little it has trained. A lower weight lost | Current |
+| [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows. A lower weight for little training lost, and [exclusion](last-resort-weights.md#untrained-sites) won | Current |
 | [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Current |
 | [resting-weights](resting-weights.md) | Weights that no site trains ship unmoved | Current |
 
@@ -146,7 +146,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [stored-formats](stored-formats.md) | Stored records gain fields without changing their digests | Current |
 | [bundles](bundles.md) | Each site has one folder, run after run | Current |
 | [one-task](one-task.md) | The run's task is the version that was provisioned last, and a stale site adds nothing | Current |
-| [last-resort-weights](last-resort-weights.md) | Unjudged or outdated weights are contributed only if no neighbour has better ones | Current |
+| [last-resort-weights](last-resort-weights.md) | Unjudged or outdated weights are contributed only if no site has better ones, and untrained ones give way to their cell | Current |
 | [month-two](month-two.md) | What the second run needs: a missing parent, retired keys and old runs | Current |
 | [input](input.md) | A unit is accepted only if it has one likely meaning | Current |
 | [observer](observer.md) | The observer asks every site directly | Current |

@@ -1,6 +1,6 @@
 # A contribution that has hardly trained keeps its weight
 
-**Decision:** a contribution weighs as its site's rows, however little it has trained. A lower weight was built in f8901e0, and taken out. The loss is a [limit](../docs/known-issues.md).
+**Decision:** a contribution weighs as its site's rows. A lower weight was built in f8901e0, and taken out. Since 0.14.0 a site that has hardly trained [is excluded](last-resort-weights.md#untrained-sites), against the verdict below.
 
 ## The problem
 

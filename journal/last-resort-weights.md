@@ -40,3 +40,38 @@ These are single runs of a regression at five sites. Their twin without faults s
 | No site met another, and one had a wrong unit | 88.2, and `verify` passed with a note | The same model, and `verify` fails. The site's own rows cannot show the fault |
 
 Unjudged readings first ranked above an earlier task. After a late mend all sites then had the same flaw, so the simulator let an unjudged site in beside sound ones.
+
+## Silence is no answer
+
+The first rule waited for a silent neighbour for one grace period. If the only sound site of eight was down for longer, its cell excluded it, and seven flawed sites made the
+average. It also asked one site of each other cell about that site alone, so a sound site in another seat went unseen.
+
+| Option | Verdict |
+| --- | --- |
+| Wait until the run's deadline | A timer still chooses the model |
+| Ask every site of the fleet | Each flawed site would pay for 600 handshakes |
+| Read the other cells' decisions | Two cells of flawed sites would wait for each other |
+| **Any member answers for its whole cell, once all have answered or are excluded. A flawed member vetoes the exclusion of a member that it has not heard** | Chosen |
+
+The veto lasts only while the site knows of no better weights anywhere, so a fleet with one sound site in reach never waits. Otherwise only the operator knows whether the silent
+site will return. `finish` lifts the veto, and so does a salvage without that site. Questions are repeated ever less often, so a wait of days costs few bytes.
+
+One case is left to a timer. A cell in which no member that answers has any weights has nobody to veto, and excludes its silent member. Flawed weights from other cells can then make the average, and `verify` fails.
+
+## Untrained sites
+
+A site whose trainer failed at 12% of the run cost the average of four sites up to 10 points, and [leaving it out](hardly-trained-sites.md) won 9.8 of them back. That entry
+rejected exclusion for two reasons. Steps say little about a site that took its peers' model, and age says little about one that trained while cut off. The larger of the two is low only if
+neither has happened, so each checkpoint now records that as its `training`. The other reason was that the outcome hung on a timeout, which the rule below does without.
+
+A site gives way if most other members of its cell have had over 1.5 times its training, and 5 points of the plan more. I began with twice, since the old table had a cost of 0.6 points at the halfway mark. On `flags` with seed 1, its worst case, that cost is 3.6.
+A site that stops at 64%, which is the earliest that still counts, costs 2.2 points on that seed and 1.1 on seed 2.
+The 5 points keep an early `finish` from excluding sites that merely started last. Only a site with under two thirds of the planned training asks anybody.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed share of the plan | After an outage of the whole fleet, sites just under it would give way to sites just over it |
+| Give way to any better site | A lone survivor of an outage would be the whole model, and it may know only its own classes |
+| **Give way to most of the cell** | Chosen. A member that stays silent is excluded in the usual way, which settles the count |
+
+Weights from before a mend now follow the same rule, and no longer ask other cells. If a lone survivor is averaged with sites that have hardly trained, and no passes follow, `verify` fails.

@@ -59,6 +59,8 @@ of the regression above, with its target changed:
 | After 34 of 43 whole passes, at 1 site of 8, and 20 s later at the rest | 6.1 | Passed under the first rule, with a true withheld score of 9.7. Now fails |
 
 skerry cannot know whether an edit changes what is learned. So after a late mend `verify` fails, until the operator states with `--mended` that it did not.
+At first, passes on the new version excused any amount of earlier training. A changed target just before the cutoff then shipped an R² of 97.7 for 99.7, and passed.
+A changed comment gives the fleet the same digests, steps and passes, and needs no action. So passes no longer excuse a run that did most of its training before the mend.
 
 ## What is left
 

@@ -34,7 +34,7 @@ from skerry.daemon.host import Host
 from skerry.daemon.site import Site
 from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
-from skerry.formats.manifest import Flaw, Manifest
+from skerry.formats.manifest import FULL_TRAINING, Flaw, Manifest
 from skerry.formats.messages import Gossip, Order
 from skerry.formats.plan import Plan
 from skerry.formats.task_version import TaskVersion
@@ -83,6 +83,7 @@ class Machine:
     task: TaskVersion | None = None  # in its bundle
     trained_on: TaskVersion | None = None  # if all of its steps were on that version
     flaw: Flaw = Flaw.NONE  # of its weights
+    training: int = FULL_TRAINING
     slowness: float = 1.0  # of its arithmetic in whole passes
     incarnation: "Incarnation | None" = None  # while a process runs
     failure: str | None = None  # why its last process gave up
@@ -113,7 +114,11 @@ class Incarnation:
         learner.are_batches_bad = lambda: machine.trainer_fault == "bad batches"
         learner.annals = fleet.annals
         learner.label = lambda trained: replace(
-            trained, task=machine.trained_on.digest if machine.trained_on else "", flaw=machine.flaw, doubt="flawed"
+            trained,
+            task=machine.trained_on.digest if machine.trained_on else "",
+            flaw=machine.flaw,
+            doubt="flawed",
+            training=machine.training,
         )
         self.task = RunTask(machine.task)
         host = Host(

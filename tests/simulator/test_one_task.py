@@ -4,11 +4,14 @@ from contextlib import contextmanager
 
 import pytest
 
+from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.cell.run_task import STALE
 from skerry.formats.manifest import Flaw
+from skerry.formats.status import Waiting
 from skerry.formats.task_version import TaskVersion
-from skerry.merge.fitness import EARLIER_TASK
+from skerry.merge.fitness import EARLIER_TASK, UNTRAINED
+from skerry.merge.store import BETTER_WEIGHTS
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 
 FIRST, MENDED, UNDONE = TaskVersion(1, "first"), TaskVersion(2, "mended"), TaskVersion(3, "first")
@@ -166,6 +169,9 @@ def test_weights_with_a_flaw_make_the_average_if_no_site_has_better(flaw, is_one
             machine.flaw = flaw
         if is_one_dead:
             trouble.crash(11, power_loss=True)
+            fleet.run_for(DAY_S)
+            assert not fleet.events("manifest")
+            give_order(fleet, 0, fleet.plan.cutoff_s)
         assert contributors(fleet) == set(range(12 - is_one_dead))
         assert {each.flaw for each in fleet.finals[0].manifest.contributors} == {flaw.name.lower()}
 
@@ -190,14 +196,54 @@ def test_sites_with_a_flaw_wait_for_the_only_sound_one_to_restart():
         assert contributors(fleet) == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent site is awaited for only a grace period")
-def test_weights_with_a_flaw_stay_out_although_the_only_sound_site_is_away_for_long():
-    with story(8) as (fleet, trouble):
-        trouble.harmed |= set(range(8))
+@pytest.mark.parametrize("sites", [8, 12])
+def test_weights_with_a_flaw_stay_out_although_the_only_sound_site_is_away_for_long(sites):
+    with story(sites, cell_size=8 if sites == 8 else 4) as (fleet, trouble):
+        trouble.harmed |= set(range(sites))
         for machine in fleet.machines[1:]:
             machine.flaw = Flaw.BEHIND
         run_to(fleet, "cutoff")
         start = trouble.crash(0)
-        fleet.run_for(4 * fleet.plan.merge.grace_s)
+        fleet.run_for(DAY_S)
+        mate = fleet.topology.members(0)[-1]
+        assert Waiting(BETTER_WEIGHTS, ("site-0",)) in status(fleet, mate).waiting and not fleet.events("frozen")
         start()
         assert contributors(fleet) == {0}
+
+
+def test_sites_with_a_flaw_give_way_to_a_sound_one_that_is_not_their_neighbour():
+    with story(12, cell_size=4) as (fleet, trouble):
+        trouble.harmed |= set(range(12))
+        for machine in fleet.machines[1:]:
+            machine.flaw = Flaw.BEHIND
+        trouble.crash(fleet.topology.members(0)[1], power_loss=True)
+        assert contributors(fleet) == {0}
+
+
+@pytest.mark.parametrize(
+    ("training", "excluded"),
+    [
+        ([12, *[100] * 7], {0}),
+        ([12, 60, 70, *[100] * 5], {0, 1}),
+        ([3, 16, *[20] * 6], {0}),  # the run was told to finish early
+        ([1, *[4] * 7], set()),
+        ([100, *[25] * 7], set()),  # a lone survivor may know only its own classes
+    ],
+)
+def test_a_site_that_has_hardly_trained_gives_way_to_most_of_its_cell(training, excluded):
+    with story(8) as (fleet, trouble):
+        trouble.harmed |= excluded
+        for machine, percent in zip(fleet.machines, training, strict=True):
+            machine.training = percent
+        assert contributors(fleet) == set(range(8)) - excluded and set(reasons(fleet).values()) <= {UNTRAINED}
+        assert {event.site for event in fleet.events("frozen")}.isdisjoint(excluded)
+        listed = {int(each.site[5:]): each.training for each in fleet.finals[0].manifest.contributors}
+        assert listed.items() <= dict(enumerate(training)).items()
+
+
+def test_sites_that_have_all_trained_little_do_not_wait_for_a_dead_one():
+    with story(8) as (fleet, trouble):
+        for machine in fleet.machines:
+            machine.training = 20
+        trouble.crash(7, power_loss=True)
+        assert contributors(fleet) == set(range(7))

@@ -130,7 +130,7 @@ def _forked(program, path, mischief, arguments):
     import torch
 
     torch.set_num_threads(1)
-    os.environ["MISCHIEF"] = mischief
+    os.environ.update(MISCHIEF=mischief, TOLD=str(path / "told"))
     program(path, *arguments)
 
 

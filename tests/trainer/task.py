@@ -90,6 +90,8 @@ def misbehave(model):
     match os.environ.get("MISCHIEF"):
         case "raise":
             raise ValueError("the gearbox fell off")
+        case "raise when told" if Path(os.environ["TOLD"]).exists():
+            raise ValueError("the gearbox fell off")
         case "quotes in loss":
             float(SECRET)
         case "hang":

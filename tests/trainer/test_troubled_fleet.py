@@ -13,13 +13,15 @@ import pytest
 import torch
 
 from skerry.fleet.bundle import Bundle
+from skerry.formats.manifest import Excluded
+from skerry.merge.fitness import UNTRAINED
 from skerry.ops.finish import order_finish
 from skerry.tensors.files import read_state
 from tests.trainer import own_loop, task
 from tests.trainer.sites import daemon_alone, running_fleet, still_fleet, wait_until
 
 STEPS, PLANNED_STEPS = 400, 2000
-MISCHIEFS = {"raises": "raise", "hangs": "hang", "nan": "nan", "explodes": "explode"}
+MISCHIEFS = {"raises": "raise when told", "hangs": "hang", "nan": "nan", "explodes": "explode"}
 ROLES = ["healthy", "second", "own_loop", *MISCHIEFS, "wiped", "absent"]
 
 pytestmark = pytest.mark.xdist_group("troubled fleet")
@@ -43,10 +45,11 @@ def fleet(tmp_path_factory):
         earlier = len(wiped.events("checkpoint"))
         wiped.fork()
         wait_until(lambda: any(each["steps"] for each in wiped.events("checkpoint")[earlier:]), "steps after the wipe")
-        sites["raises"].wait_for("resumed")
         sites["nan"].wait_for("rolled_back")
         wait_until(lambda: is_caught(sites["explodes"]), "the explosion to be caught")
         wait_until(lambda: sites["healthy"].status.trainer.steps >= STEPS, "the steps")
+        (sites["raises"].bundle.path / "told").touch()
+        sites["raises"].wait_for("resumed")
         asyncio.run(order_finish(Bundle.open(folder / "observer")))
         sites["healthy"].wait_for("trained")
         absent.fork()
@@ -102,9 +105,10 @@ def test_a_site_whose_code_raises_is_restarted_and_contributes_its_last_checkpoi
     assert steps_of(fleet.raises, fleet) == fleet.raises.last_checkpoint().label.steps
 
 
-def test_a_site_whose_code_hangs_still_keeps_and_contributes(fleet):
+def test_a_site_whose_code_hangs_early_still_keeps_and_gives_way_to_those_that_trained(fleet):
     assert fleet.hangs.status.trainer.state == "stalled"
-    assert 0 < steps_of(fleet.hangs, fleet) < task.MISCHIEF_AT
+    assert 0 < fleet.hangs.last_checkpoint().label.steps < task.MISCHIEF_AT
+    assert Excluded(fleet.hangs.name, UNTRAINED) in fleet.healthy.manifest.excluded
     assert fleet.hangs.name in [event["keeper"] for site in fleet.all for event in site.events("acknowledged_by")]
 
 
@@ -140,7 +144,7 @@ def test_a_wiped_site_catches_up_before_it_trains(fleet):
 
 
 def test_a_site_that_missed_the_training_is_excluded_and_exits_with_3(fleet):
-    assert [each.site for each in fleet.healthy.manifest.excluded] == [fleet.absent.name]
+    assert [each.site for each in fleet.healthy.manifest.excluded if each.reason != UNTRAINED] == [fleet.absent.name]
     assert fleet.absent.terminate() == 3
     fleet.absent.start_node()
     fleet.absent.wait_for("finished", 2)

@@ -30,7 +30,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import read_owners
 from skerry.formats.documents import Versioned
 from skerry.formats.events import Emit, unheard
-from skerry.formats.manifest import Correction
+from skerry.formats.manifest import FULL_TRAINING, Correction
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.storage.files import make_folder, remove, unused_name
 from skerry.storage.patience import pauses
@@ -67,6 +67,7 @@ class Label(Struct, frozen=True, kw_only=True):
     unmoved: str = ""  # see `learning.resting.Unmoved`
     task: str = ""  # the digest of the version that its trainer had
     earlier_steps: int = 0  # those of its steps that were on another one
+    training: int = FULL_TRAINING  # by its updates or by `age`, whichever says more
     version: int = CHECKPOINT_VERSION
 
 

@@ -200,6 +200,7 @@ class FolderLearner:
             unmoved=label.unmoved,
             task=label.task,
             earlier_steps=label.earlier_steps,
+            training=label.training,
         )
 
 

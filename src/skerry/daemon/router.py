@@ -130,7 +130,7 @@ class Router:
             case m.AskOpinion():
                 return self._merge.commit.decide.opinion(request.site)
             case m.AskFlaw():
-                return await self._merge.commit.store.fitness.answer(request)
+                return await self._merge.commit.store.fitness.answer(peer, request)
             case _ if isinstance(request, AlignRequest) and self._merge.align:
                 return await self._merge.align.answer(peer, request)
             case _ if isinstance(request, VisitRequest) and self._visits:

@@ -23,6 +23,8 @@ from skerry.formats.traces import OwnScores
 MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
 SEAL_SLOT = -9  # beside its members' slots, each cell remembers its votes on the seal
+FULL_TRAINING = 100  # percent of the planned training
+LEAST_LEAD = 5  # percent of it. Sites that started a little apart differ by less
 
 
 class Correction(Struct, frozen=True, omit_defaults=True):
@@ -41,7 +43,7 @@ STILL_TO_ALIGN = Correction("", 0, 0, None, None)
 
 
 class Flaw(IntEnum):
-    """Of a site's weights, from the least to the worst. They are contributed only if no neighbour has better ones."""
+    """Of a site's weights, from the least to the worst. `merge.fitness` says when they are contributed."""
 
     NONE = 0
     EARLIER_TASK = 1  # none of its steps were on the run's version of the task
@@ -67,6 +69,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     task: TaskVersion | None = None  # the run's, as far as the site knew
     earlier_steps: int = 0  # those of its steps that were on another version
     flaw: Flaw = Flaw.NONE
+    training: int = FULL_TRAINING  # that has gone into the weights, here or at the peers that they were mixed with
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -110,7 +113,8 @@ class Contributor(Struct, frozen=True):
     left_out: int = 0  # rows whose targets are outside `target_range`
     unmoved: str = ""  # bits for the tensors that it trains and had yet to move, or has frozen: `resting.Unmoved`
     earlier_steps: int = 0  # those of its steps that were on an earlier version of the task than the average's
-    flaw: str = ""  # the name of a `Flaw`, if no site near it had better weights
+    flaw: str = ""  # the name of a `Flaw`, if it had no better weights to give way to
+    training: int = FULL_TRAINING
 
 
 class Excluded(Struct, frozen=True):
@@ -169,6 +173,11 @@ def contribution_digest(pieces: Iterable[bytes]) -> bytes:
     return digest.digest()
 
 
+def is_outtrained(training: int, other: int) -> bool:
+    """Whether a model has had so much less training than another that it would drag their average down."""
+    return other > 1.5 * training + LEAST_LEAD
+
+
 def total_weight(decisions: Iterable[Decision]) -> int:
     return sum(decision.weight for decision in decisions if isinstance(decision, Record))
 
@@ -217,6 +226,7 @@ def average_manifest(
                 r.unmoved,
                 r.steps if r.task and r.task.digest != task else r.earlier_steps,
                 r.flaw.name.lower() if r.flaw else "",
+                r.training,
             )
             for r in records
         ),

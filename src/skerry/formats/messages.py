@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.align_messages import AlignRequest, Beginning
-from skerry.formats.manifest import Decision, Flaw, Record, Seal
+from skerry.formats.manifest import FULL_TRAINING, Decision, Flaw, Record, Seal
 from skerry.formats.plan import OBSERVER
 from skerry.formats.task_version import TaskVersion
 from skerry.formats.traces import Traces
@@ -133,20 +133,21 @@ class Opinion(Message, frozen=True):
 
     decided: Decision | None
     overdue: bool
-    holding: bool  # the member has a whole copy, and will get it saved
+    holding: bool  # the member has a whole copy and will get it saved, or needs to hear of the site's weights
     third_of: bytes | None = None  # the digest of a contribution whose site has sent the member all of its third
     pressed: bool = False  # to wait any longer would make the rest miss the run's deadline
     at_fault: bool = False  # from the site itself: it has not stored for a reason of its own
 
 
 class AskFlaw(Message, frozen=True, tag=90):
-    """Are your weights fit for the average? Answered with `Flawed`, which may be held for `hold_s`."""
+    """Are your weights fit for the average? Answered with `Flawed`, or after `hold_s` with None."""
 
     hold_s: Seconds
 
 
 class Flawed(Message, frozen=True):
-    flaw: Flaw | None  # None if it does not know yet
+    flaw: Flaw
+    training: int = FULL_TRAINING
 
 
 class Keep(Message, frozen=True, tag=8):

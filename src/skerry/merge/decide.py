@@ -14,7 +14,7 @@ only a site that says itself that the fault is its own. The second leaves a soun
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
@@ -27,6 +27,7 @@ from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Decision, Exclusion, Record
 from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
+from skerry.merge.store import Store
 from skerry.net.health import Pace
 from skerry.storage.disk import Disk
 from skerry.waiting import Signal, change, now, race, until
@@ -50,14 +51,11 @@ class Decide:
         member: Member,
         copies: Copies,
         control_db: Disk,
-        is_stuck: Callable[[], bool],
+        store: Store,
         traced: Mapping[int, int],
     ) -> None:
-        """`is_stuck` says whether this site has failed to get its contribution onto its disk.
-
-        `traced` has what an `Exclusion` records of each site, as far as that is known by then.
-        """
-        self._control_db, self._is_stuck, self._traced = control_db, is_stuck, traced
+        """`traced` has what an `Exclusion` records of each site, as far as that is known by then."""
+        self._control_db, self._store, self._traced = control_db, store, traced
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = self._ticked_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
@@ -114,7 +112,7 @@ class Decide:
         pressed, at_fault = self._is_pressed(), site == self._context.me and self._is_at_fault()
         if self._is_late():
             return Opinion(decided, overdue, False, None, pressed, at_fault)
-        holding = self._copies.whole_copy(site) is not None
+        holding = self._copies.whole_copy(site) is not None or site in self._store.fitness.awaited()
         return Opinion(decided, overdue, holding, self._copies.third_of(site), pressed, at_fault)
 
     async def watch(self, site: int, since_cutoff_s: float) -> None:
@@ -222,6 +220,8 @@ class Decide:
                 await self._control_db.put({KEY: msgspec.msgpack.encode(saved)})
 
     def _why_overdue(self, site: int) -> str | None:
+        if site in self._store.fitness.awaited():
+            return None
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
         if not self._context.peers.is_up(site):
             silent_s = max(silent_s, self._unheard_s.get(site, 0.0) / MOST_GRACES)
@@ -260,7 +260,7 @@ class Decide:
         is_late = context.health.pace(context.me) is Pace.LATE
         is_due = self._slow_deadline_s == self._own_fault_deadline_s or self._waited_s >= self._slow_deadline_s
         is_slow = is_due and (is_late or context.peers.is_own_link_slow())
-        return is_slow or self._is_stuck() or self._stays_without_quorum()
+        return is_slow or self._store.is_stuck() or self._stays_without_quorum()
 
     def _stays_without_quorum(self) -> bool:
         """The first question after an outage finds a site that has not heard from the other members yet."""

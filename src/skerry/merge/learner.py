@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
-from skerry.formats.manifest import Correction, Flaw, Manifest
+from skerry.formats.manifest import FULL_TRAINING, Correction, Flaw, Manifest
 from skerry.formats.plan import SitePlan
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.formats.withheld import Withheld
@@ -37,6 +37,7 @@ class Trained:
     earlier_steps: int = 0  # those of its steps that were on another one
     flaw: Flaw = Flaw.NONE
     doubt: str = ""  # with a flaw: the reason in the manifest, if another site has better weights
+    training: int = FULL_TRAINING
 
 
 @dataclass(frozen=True)

@@ -28,6 +28,7 @@ from skerry.waiting import now, race, until
 
 FROZEN = "frozen"  # a series whose one piece is the record of this site's contribution
 SAVED = "saved"  # and one whose piece lists the three keepers that acknowledged it
+BETTER_WEIGHTS = "members that may have sounder weights than its own, or `skerry finish` to go on without them"
 
 
 class Store:
@@ -70,6 +71,8 @@ class Store:
 
     def waiting(self) -> Waiting:
         """What keeps this site's own contribution from being decided."""
+        if awaited := self.fitness.awaited():
+            return Waiting(BETTER_WEIGHTS, self._context.names(awaited))
         if not self._frozen:
             is_stale = self._context.task.is_stale
             return Waiting("a bundle with the run's task" if is_stale else "its own contribution to be written", ())
@@ -148,6 +151,7 @@ class Store:
             task=task,
             earlier_steps=trained.earlier_steps,
             flaw=trained.flaw,
+            training=trained.training,
         )
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})

@@ -15,6 +15,7 @@ from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.class_means import affordable_classes
+from skerry.formats.manifest import FULL_TRAINING
 from skerry.formats.plan import Plan
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.learning.gossip.mixer import Greeting, Mixer
@@ -159,6 +160,7 @@ class Trainee:
         self.check_buffers()
         mixer, (steps, feed, random) = self.mixer, self._before_update or self._position()
         typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
+        done = self.feed.updates / planned if (planned := site_updates(self._plan, self.rows)) else clock_progress
         label = Label(
             steps=steps,
             weight=self.rows,
@@ -166,6 +168,7 @@ class Trainee:
             behind=not mixer.may_contribute_at(clock_progress),
             progress=clock_progress,
             age=mixer.age,
+            training=round(FULL_TRAINING * min(1, max(mixer.age, done))),
             peers=dict(self._peers),
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )

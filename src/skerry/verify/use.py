@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import Manifest, is_outtrained
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
 from skerry.formats.scorecard import FEW, TOO_FEW_SITES, Scorecard, WithheldScores
 from skerry.formats.setbacks import setbacks
@@ -73,7 +73,16 @@ def flaw_checks(manifest: Manifest) -> list[Check]:
     """No score can clear such weights: a site in a wrong unit also judges in that unit. `task_checks` has the rest."""
     sites = [each.site for each in manifest.contributors if each.flaw in ("unjudged", "behind")]
     problem = f"the weights of {list_names(sites)} were only a last resort. Test the model on rows that you trust"
-    return [judged(USE, "weights", [problem], "")] if sites else []
+    problems = [problem] * bool(sites)
+    if not (manifest.corrections or manifest.has_no_gain) and (lag := _lag(manifest)):
+        problems.append(f"{lag}, and no passes made up for that. Run again, with aligning")
+    return [judged(USE, "weights", problems, "")] if problems else []
+
+
+def _lag(manifest: Manifest) -> str:
+    most = max((each.training for each in manifest.contributors), default=0)
+    sites = [each.site for each in manifest.contributors if is_outtrained(each.training, most)]
+    return f"the models of {list_names(sites)} had under two thirds of the training that another site's had" * bool(sites)
 
 
 def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterator[str]:
@@ -85,7 +94,7 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
     for flaw, text in _FLAWS.items():
         if sites := [each.site for each in manifest.contributors if each.flaw == flaw]:
-            yield f"No site near {list_names(sites)} had better weights, so theirs are in the average although {text}."
+            yield f"The weights of {list_names(sites)} are in the average for lack of better ones, although {text}."
     if manifest.cut_short:
         yield f"Aligning was cut short: {manifest.cut_short}."
     if manifest.is_idle:
