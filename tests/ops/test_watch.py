@@ -95,3 +95,4 @@ def test_a_page_that_has_spent_its_share_says_so():
     fleet = Fleet(plan_of(4, 20_000))
     page = render(fleet.run(10), fleet.now_s)
     assert "4 site(s) have no bytes left" in page and "Next look: none" in page and "heard 10 h ago" in page
+    assert Page(fleet.watcher.sight, fleet.now_s).states == ["no_longer_asked"] * 4

@@ -1,12 +1,14 @@
 """What `watch` costs the sites, and when."""
 
 import math
+from collections import Counter
 from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.formats.evidence import evidence_bytes
+from skerry.ops.watch.page import Page
 from tests.ops.watched import Fleet, plan_of
 
 HOUR_S = 3600
@@ -98,3 +100,13 @@ def test_once_one_site_has_finished_the_others_are_asked_before_they_leave():
     fleet = Fleet(plan_of(128))
     fleet.end_s = 50 * HOUR_S
     assert fleet.run(50.5).overview.phases == {"finished": 128}
+
+
+@pytest.mark.parametrize("allowed_bytes", [40_000, 60_000, 108_000])
+@pytest.mark.parametrize("end_h", [71, 74])
+def test_the_end_is_seen_on_a_small_allowance_although_connections_are_lost_now_and_then(allowed_bytes, end_h):
+    fleet = Fleet(plan_of(6, allowed_bytes))
+    fleet.end_s = end_h * HOUR_S
+    sight = fleet.run(100, between=lambda: fleet.now_s > 60 * HOUR_S and fleet.connected.clear())
+    states = Counter(Page(sight, fleet.now_s).states)
+    assert states["finished"] >= 6 - (end_h > 72) and set(states) <= {"finished", "no_longer_asked"}

@@ -105,8 +105,8 @@ class Pace:
         done = self._share_at(asked_s)
         due_s = self._time_of(done + (1 - done) * (0.25 + 1.5 * chance) / max(2, looks))
         due_s = max(due_s, asked_s + self.every_s * (1 + chance))
-        if looks == 1:  # kept to see the end
-            due_s = max(due_s, self.plan.duration_s)
+        if looks == 1:  # kept to see the end. A run may be late, so the sites use theirs one after another
+            due_s = max(due_s, self._time_of(PLANNED_SHARE + (1 - PLANNED_SHARE) * site / len(self.plan.sites)))
         elif account.failure and account.unreported_bytes < account.dearest_bytes:  # only closed ports, which are cheap
             due_s = min(due_s, asked_s + max(patience_s, (asked_s - (account.heard_s or 0)) / 2))
         if self.ended_s is not None:  # sites leave soon after the end
@@ -114,8 +114,9 @@ class Pace:
         return due_s
 
     def looks_left(self, site: int, account: Account) -> int:
+        """Any look may need a new connection, and must leave room for a last one that does too."""
         room_bytes = share_bytes(self.plan, site) - account.spent_bytes - account.dearest_bytes
-        return max(0, room_bytes // account.look_bytes + 1)
+        return (room_bytes >= 0) + max(0, (room_bytes - account.dearest_bytes) // account.look_bytes + 1)
 
     def has_said_all(self, account: Account) -> bool:
         """A site's scores and its own model come a little after the final model."""

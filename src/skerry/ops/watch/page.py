@@ -18,7 +18,7 @@ from skerry.ops.watch.watcher import Sight
 from skerry.verify.wording import Row
 
 MOST_ROWS, MOST_NAMED_SITES = 8, 48
-STATES = (*get_args(Phase), "no_answer", "not_heard_yet")
+STATES = (*get_args(Phase), "no_answer", "not_heard_yet", "no_longer_asked")
 _SECTIONS = {"Waiting": "waits", "Suspect": "suspects"} | dict.fromkeys(
     ("Excluded", "Problem", "Files", "No answer"), "problems"
 )
@@ -50,7 +50,7 @@ class Page:
     def __init__(self, sight: Sight, now_s: float) -> None:
         self._sight, self.now_s, self.plan, self.fleet = sight, now_s, sight.pace.plan, sight.overview
         plan, fleet = self.plan, self.fleet
-        self.states = [_state(account) for account in sight.accounts]
+        self.states = [_state(account, site in sight.due_s) for site, account in enumerate(sight.accounts)]
         self.ages = [self._age([account]) for account in sight.accounts]
         self.flagged = {*fleet.problems, *fleet.excluded, *(each.site for each in fleet.suspects)}
         self.shows_names = len(plan.sites) <= MOST_NAMED_SITES
@@ -172,7 +172,7 @@ class Page:
         return " to ".join(dict.fromkeys(map(format_duration, (min(ages_s), max(ages_s))))) + " ago"
 
 
-def _state(account: Account) -> str:
-    if account.failure and not account.has_finished:
-        return "no_answer"
+def _state(account: Account, is_due: bool) -> str:
+    if not account.has_finished and (account.failure or not is_due):
+        return "no_answer" if account.failure else "no_longer_asked"
     return account.snapshot.site.phase if account.snapshot else "not_heard_yet"
