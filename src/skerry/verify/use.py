@@ -82,7 +82,7 @@ def flaw_checks(manifest: Manifest) -> list[Check]:
 def _lag(manifest: Manifest) -> str:
     most = max((each.training for each in manifest.contributors), default=0)
     sites = [each.site for each in manifest.contributors if is_outtrained(each.training, most)]
-    return f"the models of {list_names(sites)} had under two thirds of the training that another site's had" * bool(sites)
+    return f"the models of {list_names(sites)} had under two thirds of another site's training" * bool(sites)
 
 
 def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterator[str]:
