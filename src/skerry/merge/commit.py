@@ -46,7 +46,8 @@ class Commit:
         self.copies = Copies(context, piece_store, voter, offload)
         self.store = Store(context, piece_store, voter, member, self.copies, learner, codec, offload)
         self._learner, self._traced = learner, dict[int, int]()
-        self.decide = Decide(context, voter, member, self.copies, control_db, self.store, self._traced)
+        is_stuck, spared = self.store.is_stuck, self.store.fitness.awaited
+        self.decide = Decide(context, voter, member, self.copies, control_db, is_stuck, spared, self._traced)
         self.sum = Sum(context, piece_store, self.copies, codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher, self.decide.learn_from)

@@ -14,7 +14,7 @@ only a site that says itself that the fault is its own. The second leaves a soun
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -27,7 +27,6 @@ from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Decision, Exclusion, Record
 from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
-from skerry.merge.store import Store
 from skerry.net.health import Pace
 from skerry.storage.disk import Disk
 from skerry.waiting import Signal, change, now, race, until
@@ -51,11 +50,16 @@ class Decide:
         member: Member,
         copies: Copies,
         control_db: Disk,
-        store: Store,
+        is_stuck: Callable[[], bool],
+        spared: Callable[[], Collection[int]],
         traced: Mapping[int, int],
     ) -> None:
-        """`traced` has what an `Exclusion` records of each site, as far as that is known by then."""
-        self._control_db, self._store, self._traced = control_db, store, traced
+        """`is_stuck` says whether this site has failed to get its contribution onto its disk.
+
+        `spared` gives the members whose exclusion this site vetoes: see `merge.fitness`.
+        `traced` has what an `Exclusion` records of each site, as far as that is known by then.
+        """
+        self._control_db, self._is_stuck, self._spared, self._traced = control_db, is_stuck, spared, traced
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = self._ticked_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
@@ -112,7 +116,7 @@ class Decide:
         pressed, at_fault = self._is_pressed(), site == self._context.me and self._is_at_fault()
         if self._is_late():
             return Opinion(decided, overdue, False, None, pressed, at_fault)
-        holding = self._copies.whole_copy(site) is not None or site in self._store.fitness.awaited()
+        holding = self._copies.whole_copy(site) is not None or site in self._spared()
         return Opinion(decided, overdue, holding, self._copies.third_of(site), pressed, at_fault)
 
     async def watch(self, site: int, since_cutoff_s: float) -> None:
@@ -220,7 +224,7 @@ class Decide:
                 await self._control_db.put({KEY: msgspec.msgpack.encode(saved)})
 
     def _why_overdue(self, site: int) -> str | None:
-        if site in self._store.fitness.awaited():
+        if site in self._spared():
             return None
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
         if not self._context.peers.is_up(site):
@@ -260,7 +264,7 @@ class Decide:
         is_late = context.health.pace(context.me) is Pace.LATE
         is_due = self._slow_deadline_s == self._own_fault_deadline_s or self._waited_s >= self._slow_deadline_s
         is_slow = is_due and (is_late or context.peers.is_own_link_slow())
-        return is_slow or self._store.is_stuck() or self._stays_without_quorum()
+        return is_slow or self._is_stuck() or self._stays_without_quorum()
 
     def _stays_without_quorum(self) -> bool:
         """The first question after an outage finds a site that has not heard from the other members yet."""
