@@ -33,6 +33,7 @@ class PartState(NamedTuple):
 class View(NamedTuple):
     before: Lineage
     state: int  # that its last change followed
+    size: float = 1.0  # of that change, against the usual
 
 
 class Annals:
@@ -57,9 +58,9 @@ class Annals:
     def view(self, part: int, lineage: Lineage) -> View:
         return self._views[part, lineage]
 
-    def followed(self, part: int, lineage: Lineage, state: int) -> Lineage:
+    def followed(self, part: int, lineage: Lineage, state: int, size: float) -> Lineage:
         after = Lineage(lineage.changes + 1, zlib.crc32(state.to_bytes(8), lineage.mark))
-        self._views[part, after] = View(lineage, state)
+        self._views[part, after] = View(lineage, state, size)
         return after
 
     def summed(self, taken_at: Mapping[int, int], steering: Steering) -> int:

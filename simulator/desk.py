@@ -14,12 +14,14 @@ from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
 from skerry.merge.desk import Told, ViewName
+from skerry.merge.visits import shifts
 from skerry.storage.disk import Disk
 
 VIEWS = "views"
 READING_BYTES, STEERING_BYTES = 100, 200
 SAVING_S = 2.0  # from a change until it is written
 LEAST_SLEEP_S = 0.02
+CHANGE_SIZES = dict([shifts.WIDE, shifts.JOINING, shifts.STAYING])
 # Seconds of one core for each weight
 FOLLOW_S, APPLY_S, STEP_S, READ_GRADIENT_S, CORRECTION_S = 60e-9, 15e-9, 300e-9, 5e-9, 200e-9
 ROW_S, CODE_GRADIENT_S, TOTAL_S = 0.3e-9, 40e-9, 100e-9
@@ -72,7 +74,9 @@ class StandInDesk:
     def awaited(self) -> str | None:
         return None
 
-    async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
+    async def steer(
+        self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float, lap: int = 0
+    ) -> bytes:
         assert readings and 0 <= progress <= 1 and 0 <= share <= 1, (progress, share)
         for site, reading in readings.items():
             _read(reading, "reading", site)
@@ -83,7 +87,8 @@ class StandInDesk:
 
     def told(self, steering: bytes) -> Told:
         visits = _steering(steering).visits
-        return Told(average_loss=1.0, loss=self._learner.loss(visits - 1)) if visits > 1 else Told()
+        loss = self._learner.loss(max(0, visits - 1))
+        return Told(average_loss=1.0, loss=loss, cell_loss=loss) if visits > 1 else Told()
 
     async def lineage(self, view: ViewName) -> Lineage:
         return self._views.get(view, Held()).lineage
@@ -91,19 +96,21 @@ class StandInDesk:
     def keep_only(self, parts: Collection[int]) -> None:
         self._views = {view: each for view, each in self._views.items() if view.cell is None or view.part in parts}
 
-    async def follow(self, view: ViewName, state: bytes) -> None:
+    async def follow(self, view: ViewName, state: bytes, coarseness: float = 1.0) -> None:
         name = _state(view.part, state)
         await self._work(view.part, FOLLOW_S)
         lineage, kept = self._views.get(view, Held())
-        self._hold(view, self._annals.followed(view.part, lineage, name), kept + 1)
+        self._hold(view, self._annals.followed(view.part, lineage, name, CHANGE_SIZES[coarseness]), kept + 1)
 
     async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:
         part, (own, kept) = view.part, self._views.get(view, Held())
         earlier, change_bytes = own, self._visits.change_bytes * self._shares[part]
-        for changes in range(kept + 1):
+        changes = 0.0
+        for _ in range(kept + 1):
             if earlier == lineage:
                 return _message(changes * change_bytes, "update", part, lineage, own)
-            earlier = self._annals.view(part, earlier).before
+            earlier, _, size = self._annals.view(part, earlier)
+            changes += size
         await self._work(part, FOLLOW_S)
         return _message(min(own.changes, CHANGES_KEPT + 1) * change_bytes, "update", part, None, own)
 

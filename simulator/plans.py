@@ -22,6 +22,7 @@ HOUR_S = 3600.0
 REGIONS = 4
 ROWS = 1000  # of the model's one matrix
 COARSE_BATCHES = 12
+SMALL_TURNS = Split(few_sites=1, few_turns=2, fewest_turns=2)  # small fleets take turns too
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,7 @@ class Setting:
     offline: float = 0.0  # as told to the planner
     outage_s: float | None = None
     poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
+    shift_cells: int = Split.shift_cells
 
     def plan(self) -> Plan:
         seating = mock.patch.object(VisitCosts, "is_standing", self.is_standing)
@@ -88,7 +90,7 @@ class Setting:
                 align=self.passes != 0,
                 turns=self.turns,
                 most_passes=self.passes,
-                split=Split(width=self.width, few_sites=1, few_turns=2, fewest_turns=2),  # small fleets take turns too
+                split=replaced(SMALL_TURNS, width=self.width, shift_cells=self.shift_cells),
                 cell_size=self.cell_size,
                 linger_s=self.linger_s,
                 billing=self.billing,

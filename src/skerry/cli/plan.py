@@ -152,6 +152,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
             aligning = f"about {align.passes(cells):,} whole passes of {format_bytes(visits.visit_bytes)}"
             turns = f"one cell makes each pass; a site works in {visits.laps:,}, on up to {visits.rows:,} rows each"
             turns += "; owners have standbys" if visits.is_standing else "; its members own the model in turn"
+            turns += f"; {visits.shift_cells} or more cells rotate at a time" if visits.shift_cells else ""
         aligning += f", in about {span(align.expected_s)} and at most {span(align.duration_s)}"
         gradient = f"may take {align.gradient_s:.2g} s in each pass, or the merge is late; `skerry doctor` times one"
         if visits:

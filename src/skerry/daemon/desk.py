@@ -88,20 +88,28 @@ class SiteDesk:
     def awaited(self) -> str | None:
         return None if self._saved else self._awaited
 
-    async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
+    async def steer(
+        self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float, lap: int = 0
+    ) -> bytes:
         def work() -> bytes:
             sound = {}
             for member, reading in readings.items():
                 with suppress(Damaged):
                     sound[member] = unwrapped(READING, reading, Reading)
-            return wrapped(STEERING, steer(self._settings, _steering(steering), sound, progress, share))
+            return wrapped(STEERING, steer(self._settings, _steering(steering), sound, progress, share, lap))
 
         return await asyncio.to_thread(work)
 
     def told(self, steering: bytes) -> Told:
         known = _steering(steering)
         return Told(
-            known.adjusts, known.average_loss, known.loss, known.is_falling, known.attempt.number, known.is_idle
+            known.adjusts,
+            known.average_loss,
+            known.loss,
+            known.is_falling,
+            known.attempt.number,
+            known.is_idle,
+            known.cell_loss,
         )
 
     async def lineage(self, view: ViewName) -> Lineage:
@@ -111,8 +119,10 @@ class SiteDesk:
         for view in [view for view in self._kept if view.part not in parts]:
             asyncio.get_running_loop().run_in_executor(None, self._kept.pop(view).forget)
 
-    async def follow(self, view: ViewName, state: bytes) -> None:
-        await asyncio.to_thread((await self._named(view)).change, PartView.following, state)
+    async def follow(self, view: ViewName, state: bytes, coarseness: float = 1.0) -> None:
+        await asyncio.to_thread(
+            (await self._named(view)).change, partial(PartView.following, coarseness=coarseness), state
+        )
 
     async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:
         saved = await self._named(view)

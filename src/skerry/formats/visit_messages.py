@@ -17,6 +17,21 @@ class Holder(NamedTuple):
     steps: Count  # that led to it
 
 
+class Rota(Message, frozen=True):
+    """Which cells are on shift. `merge/visits/shifts.py` has its rules."""
+
+    lap: Sites = ()  # the cells that rotate in this lap, unless all do
+    joining: Sites = ()  # those of them that were not in the lap before
+    joined: Sites = ()  # likewise, one lap earlier
+    owed: tuple[Count, ...] = ()  # the visits that each cell has left in this round
+    rounds: Count = 0
+    has_losses: bool = False  # withheld ones above 0, without which no forgetting can be measured
+    joining_losses: tuple[float, ...] = ()  # the logarithms of cells' withheld losses, in this round
+    leaving_losses: tuple[float, ...] = ()
+    forgetting: float = 0.0  # the highest of any round: the first of those losses over the second
+    is_over: bool = False
+
+
 class Course(Message, frozen=True):
     """How far the visits have come. `merge/visits/course.py` has its rules."""
 
@@ -52,12 +67,13 @@ class Course(Message, frozen=True):
     lost_s: float = 0.0  # of `elapsed_s`, what went into waiting for sites that were away
     calm_s: float = 0.0  # how long a visit has taken when none was
     counted_s: float = 0.0  # `elapsed_s - lost_s` at the end of the last visit
+    rota: Rota = Rota()
 
 
 class Baton(Message, frozen=True):
     """All that a visit starts from."""
 
-    number: Count  # from 1, and counting the cells that were skipped, so it names the cell
+    number: Count  # from 1, and counting the cells that rest or were skipped, so it names the cell
     course: Course
     holders: tuple[tuple[Holder, ...], ...] = ()  # of each part's states, the newest first
     steering: bytes = b""

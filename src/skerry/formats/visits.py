@@ -35,6 +35,7 @@ class VisitPlan(Struct, frozen=True):
     result_bytes: int = 0  # that the members of `last_cells` keep too, to share the result among themselves
     absence_s: float | UnsetType = UNSET  # for which the average waits for a silent site, if longer than the grace
     standby_bytes: int | UnsetType = UNSET  # of the total that a standby is sent. Unset, each visit's members own
+    shift_cells: int | UnsetType = UNSET  # the fewest that rotate at a time. Unset, all do
 
     @property
     def is_standing(self) -> bool:

@@ -20,6 +20,7 @@ class Told(NamedTuple):
     is_falling: bool = False  # more passes would give a better model
     retreats: int = 0  # how often the passes have gone back to the average, for a lower rate
     is_idle: bool = False  # they have learned nothing, although they have had time to
+    cell_loss: float | None = None  # of the members that were last heard, at their last views
 
 
 class ViewName(NamedTuple):
@@ -50,8 +51,13 @@ class Desk(Protocol):
     def awaited(self) -> str | None:
         """What `open` is waiting for."""
 
-    async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
-        """For a visit by those members, which takes this `share` of all visits. The first is given no bytes."""
+    async def steer(
+        self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float, lap: int = 0
+    ) -> bytes:
+        """For a visit by those members, which takes this `share` of all visits. The first is given no bytes.
+
+        A member that has missed none was last in a visit up to `lap` before.
+        """
 
     def told(self, steering: bytes) -> Told:
         """It works on a desk that is not open too."""
@@ -62,7 +68,7 @@ class Desk(Protocol):
     def keep_only(self, parts: Collection[int]) -> None:
         """Forget other cells' views of all other parts."""
 
-    async def follow(self, view: ViewName, state: bytes) -> None:
+    async def follow(self, view: ViewName, state: bytes, coarseness: float = 1.0) -> None:
         """Add one change to the view, towards the state. No bytes are the average's state."""
 
     async def update_since(self, view: ViewName, lineage: Lineage) -> bytes:

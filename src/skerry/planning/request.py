@@ -34,6 +34,7 @@ class Split:
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
     whole_gossip_share: float = 0.04  # in place of `gossip_share`, where whole passes follow
     visit_rows: int = 0  # the most that a member takes in a whole pass; 0 goes by the model's size
+    shift_cells: int = 4  # the fewest that rotate at a time in whole passes; with 0, all do (journal/shifts.md)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -10,6 +10,7 @@ from msgspec import UNSET
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import LINK_SHARE, VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
+from skerry.merge.visits import shifts
 from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
 from skerry.whole.cutting import block_shapes, runs
@@ -133,6 +134,7 @@ class VisitCosts:
         gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
         visit_s = self.duration_s(min(gradient_s, max(work_s, ROW_S_A_VALUE * rows * self._values)))
         change_bytes, gradient_bytes, state_bytes, total_bytes = map(round, self.payload_bytes)
+        shift_cells = 0 if request.parent else request.split.shift_cells  # untried on a model that has much to forget
         return VisitPlan(
             laps=laps,
             change_bytes=change_bytes,
@@ -147,6 +149,7 @@ class VisitCosts:
             settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
             absence_s=UNSET if request.grace_s else ABSENCE_SHARE * duration_s,
             standby_bytes=total_bytes if self.is_standing else UNSET,
+            shift_cells=shift_cells if shifts.suits(shift_cells, self.costs.cells, laps) else UNSET,
         )
 
     @property

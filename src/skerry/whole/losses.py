@@ -54,6 +54,11 @@ def bounded_means(pairs: Mapping[int, tuple[Loss, Loss]]) -> dict[int, tuple[flo
     return {site: (scales[site] * a, scales[site] * b) for site, (a, b) in means.items()}
 
 
+def mean_loss(losses: Mapping[int, Loss]) -> float | None:
+    bounded = [loss for loss, _ in each_bounded({site: (loss, loss) for site, loss in losses.items()}).values()]
+    return sum(each.sum for each in bounded) / sum(each.rows for each in bounded) if bounded else None
+
+
 def each_bounded(pairs: Mapping[int, tuple[Loss, Loss]]) -> dict[int, tuple[Loss, Loss]]:
     """By its own median, for losses so far apart that a bound on their sum would hold only the larger."""
     sound = {site: pair for site, pair in pairs.items() if all(each.is_sound for each in pair)}

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Sequence
+from functools import partial
 from itertools import accumulate
 from typing import Self
 
@@ -57,8 +58,9 @@ class PartView(Struct, frozen=True, array_like=True):
     def views(self, part: Part) -> list[View]:
         return list(map(_Resting.view, self.resting, part.blocks) if self.resting else map(View.first, part.blocks))
 
-    def following(self, part: Part, state: bytes) -> Self:
-        return self._changed(part, (joined(map(owner.change_for, self.views(part), part.states(state))),))
+    def following(self, part: Part, state: bytes, coarseness: float = 1.0) -> Self:
+        changes = map(partial(owner.change_for, coarseness=coarseness), self.views(part), part.states(state))
+        return self._changed(part, (joined(changes),))
 
     def update_since(self, part: Part, lineage: Lineage) -> bytes:
         """A whole view comes with its last change, or each site that the reader relays to would need one too."""

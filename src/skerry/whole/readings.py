@@ -61,6 +61,8 @@ class Steering(Struct, frozen=True, array_like=True):
     floor: float | None = None  # the highest that a cell's median member has measured
     learning: Learning = Learning()  # in this attempt
     is_idle: bool = False  # the passes have learned nothing, although they have had time to
+    lap: int = 0  # the most visits since a member's last one, if it has missed none
+    cell_loss: float | None = None  # the withheld one of this visit's members
 
     @property
     def sites(self) -> int:

@@ -15,6 +15,7 @@ from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import left_out
 from skerry.whole.losses import Loss as Loss
+from skerry.whole.losses import mean_loss
 from skerry.whole.readings import Reading as Reading
 from skerry.whole.readings import Steering as Steering
 from skerry.whole.readings import bitmap
@@ -27,7 +28,12 @@ MOST_LEANING = 0.1  # of a model on the plain loss, which won at 0.05 and lost 8
 
 
 def steer(
-    settings: WholeSettings, last: Steering, readings: Mapping[int, Reading], progress: float, share: float
+    settings: WholeSettings,
+    last: Steering,
+    readings: Mapping[int, Reading],
+    progress: float,
+    share: float,
+    lap: int = 0,
 ) -> Steering:
     """For a visit by these members, which begins at this `progress` and takes this `share` of all visits.
 
@@ -44,6 +50,8 @@ def steer(
         visits=last.visits + 1,
         furthest=progress,
         left_out=found,
+        lap=lap,
+        cell_loss=mean_loss({member: each.withheld for member, each in readings.items()}),
         leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
     )
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)

@@ -90,17 +90,6 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     trace: bool = False  # print each turn's report and held-out score
 
 
-class Shifts(Struct, frozen=True, forbid_unknown_fields=True):
-    # The cells that rotate at a time. Five gained up to 0.8 points in a twin. It is off, with 0, since real nodes have
-    # no shifts yet. Turn it on to study them: journal/shifts.md.
-    width: Annotated[int, Meta(ge=0)] = 0
-    stay: Count = 8  # laps
-    until: Share = 0.8  # the progress from which all cells rotate
-    most_forgetting: float = 1.5  # or sooner, if a round's losses at joining are this many times those at leaving
-    joining: Annotated[float, Meta(gt=0)] = 0.35  # the coarseness of a shift's first change, against the usual
-    staying: Annotated[float, Meta(gt=0)] = 1.18  # and that of its others, which pay for it
-
-
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
     away: Share = 0.0  # of the sites, the last by their numbers. These four hold for sketched passes too
@@ -108,7 +97,6 @@ class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     away_until: Share = 0.0  # they are not back before this one, however long the fleet waits,
     away_for: Annotated[float, Meta(ge=0)] = 0.0  # nor before this share of the time that all passes take
     settings: WholeSettings = WholeSettings(max(BLOCK_VALUES))  # the planner may choose smaller blocks
-    shifts: Shifts = Shifts()
     pool: Count = POOL  # rows that a member scores for each that it chooses. With 1 it takes them in turn
     # Members measure how the model fits their rows, so that the fleet can leave out sites that contradict it. That
     # takes over a third of the time at 128 rows, and can be switched off if no site has bad data: journal/size.md.

@@ -16,7 +16,7 @@ from skerry.whole.contradiction import Fit
 from skerry.whole.gradients import Sender
 from skerry.whole.steering import Loss, Reading, Steering
 
-LONGEST_LAP = 1.5  # in visits for each cell, since a cell may begin again
+LONGEST_LAP = 1.5  # against the usual one, since a cell may begin again
 
 
 class Member:
@@ -32,7 +32,7 @@ class Member:
         self._fit: Fit | None = None
         self._leaning: float | None = None
         self._cells, self._is_redrawn, self._drawn = cells, False, (Loss(), Loss())
-        self._taken_rows = self._visit = self._compared_at = self._made_up_at = 0
+        self._taken_rows = self._visit = self._compared_at = self._made_up_at = self._lap = 0
         self._returned = 0.0
         self._floor, self._wants_floor = replica.floor_share(source.some_rows), False
 
@@ -60,6 +60,7 @@ class Member:
         self._trained = self._withheld = Loss()
         self._visit, self._is_redrawn, self._drawn = steering.visits, steering.is_redrawn, (Loss(), Loss())
         self._wants_floor = steering.pace.floor < 1
+        self._lap = steering.lap or self._cells
         self._compared_at = self._compared_at or steering.visits - steering.away
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
@@ -120,9 +121,9 @@ class Member:
             return
         if self._visit > self._made_up_at:
             self._returned = 0.0
-        if (away := self._visit - self._compared_at) > LONGEST_LAP * self._cells:
+        if (away := self._visit - self._compared_at) > LONGEST_LAP * self._lap:
             self._returned = max(self._returned, view.mean - average.mean)
-            self._made_up_at = max(self._made_up_at, self._visit + away - self._cells)
+            self._made_up_at = max(self._made_up_at, self._visit + away - self._lap)
         self._compared_at = self._visit
 
 

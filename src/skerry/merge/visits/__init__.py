@@ -6,6 +6,7 @@
     seating    says who owns each lot, and who stands by
     dealing    says who relays what
     course     says how far the visits have come
+    shifts     says which cell has the next one
     absences   says who has missed them, and how long that is worth waiting for
     hold       keeps the baton meanwhile
     visit      what a member does with a roster

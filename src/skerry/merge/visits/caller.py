@@ -18,7 +18,7 @@ from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Presence, RollCall, Roster, Wanted
 from skerry.formats.visits import LINK_SHARE, cell_of
-from skerry.merge.visits import absences
+from skerry.merge.visits import absences, shifts
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
 from skerry.merge.visits.dealing import best_view, unusable_bytes
@@ -179,7 +179,7 @@ async def _roster(
     fit |= {site: spares[site] for site in line if site in spares and site not in spared}
     seated, lots = with_missed_calls(replace(baton, course=course), fit), []
     if laps >= 1 and senders:
-        dealer = Dealer(plan, context.plan.sites, context.topology, setting.sizes)
+        dealer = Dealer(shifts.sized(plan, baton), context.plan.sites, context.topology, setting.sizes)
         lots = dealer.lots(seated, cell, fit, rotated(senders, baton.number), unfit={*present, *owners} - {*fit})
     if not lots:
         course = rules.skipped(course, cell, course.trouble)
@@ -189,7 +189,9 @@ async def _roster(
         return Roster(replace(baton, course=course), context.me, line)
     after = rules.begun(plan, course, cell)
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
-    steering = await setting.desk.steer(baton.steering, readings, course.progress, share)
+    lap = shifts.longest_lap(plan, course)
+    steering = await setting.desk.steer(baton.steering, readings, course.progress, share, lap)
+    after = shifts.taken(after, cell, setting.desk.told(steering).cell_loss)
     richest = sorted(carriers, key=lambda site: -carriers[site].spare_bytes)
     lineages = ({site: carriers[site].lineages[part] for site in richest} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))

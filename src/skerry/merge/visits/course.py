@@ -29,6 +29,7 @@ LONGEST = 4.0  # a visit that took more than this many usual ones has met an out
 MOST_YIELDED = 0.2  # of their time, that visits give up for the deadline, however late a clock says it is
 FILLED_SHARE, MOST_SPARE = 0.9, 0.4  # of the visits' time and of a visit, that waits for late members may take
 ENDING_SLACK = 1.25
+SHIFTS_MEMORY = 6  # in laps, since a cell's first visit of a shift costs several times its others
 STEEPEST = 12.0  # after a setback, the schedule runs at most this many times as fast
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
 
@@ -43,7 +44,8 @@ def counted(course: Course, cell: int, spares: Collection[float], costs: Collect
     if not spares:
         return skipped(course, cell, NO_TRAINERS)
     if costs:
-        course = replace(course, visit_bytes=_towards(course, course.visit_bytes, fmean(costs)))
+        laps = SHIFTS_MEMORY if course.rota.rounds else 1
+        course = replace(course, visit_bytes=_towards(course, course.visit_bytes, fmean(costs), laps))
     most = RICHEST * median(spares) + course.visit_bytes
     visits = fmean(max(0, min(most, each)) for each in spares) / course.visit_bytes - CAUTION
     return _affording(course, cell, visits)
@@ -200,6 +202,6 @@ def _affording(course: Course, cell: int, visits: float) -> Course:
     return replace(course, affords=(*course.affords[:cell], max(0.0, visits), *course.affords[cell + 1 :]))
 
 
-def _towards(course: Course, usual: float, measured: float) -> float:
-    """A mean over about a lap."""
-    return usual + (measured - usual) / max(4, len(course.affords))
+def _towards(course: Course, usual: float, measured: float, laps: int = 1) -> float:
+    """A mean over about so many wide laps."""
+    return usual + (measured - usual) / max(4, laps * len(course.affords))

@@ -15,6 +15,7 @@ from contextlib import suppress
 import msgspec
 
 from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
+from skerry.merge.visits import shifts
 from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.course import LONGEST
 from skerry.merge.visits.dealing import owed_bytes
@@ -93,7 +94,7 @@ class Duty:
             self._caught_up()
         has_change = all(await asyncio.gather(*map(self._copy_best, self.parts)))
         if not self.is_owner:
-            size_bytes = self._setting.plan.change_bytes * self.share
+            size_bytes = self._setting.change_bytes(self._baton, self.parts)
             if await views.copy(self._owners[0], request, self.parts, size_bytes, self._away_s(0)) or has_change:
                 return ()
         await self._until_fresh()
@@ -101,7 +102,7 @@ class Duty:
             return None
         with suppress(ValueError):
             for part, state in states.items():
-                await views.follow(self._baton.number, part, state)
+                await views.follow(self._baton.number, part, state, shifts.grain(self._baton).coarseness)
             self._context.emit("visit_followed", number=self._baton.number, parts=len(states))
             return ()
         return None

@@ -17,7 +17,7 @@ from skerry.formats.visit_messages import Baton, Course, Offer, Probe, Seen
 from skerry.formats.visits import cell_of
 from skerry.merge.holding import NO_MAJORITY
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.visits import absences
+from skerry.merge.visits import absences, shifts
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.setting import Setting
 from skerry.waiting import Background, Backoff, Signal, change, now, until
@@ -35,7 +35,7 @@ class Ring:
     ) -> None:
         """`hear_end` is given a peer for which the visits are over."""
         self._context, self._calls, self._store, self._tasks = setting.context, setting.calls, store, tasks
-        self._cells, self._hear_end = setting.context.topology.cells, hear_end
+        self._plan, self._cells, self._hear_end = setting.plan, setting.context.topology.cells, hear_end
         self.baton = Baton(0, rules.first(setting.plan, len(self._cells)))  # the highest with which a visit has begun
         self.waiting: Waiting | None = None
         self.changed = Signal()
@@ -98,7 +98,10 @@ class Ring:
         return self.baton.course.passes <= baton.course.passes or baton.course.trouble == rules.NO_RESULT
 
     async def watch(self, is_working: Callable[[], bool]) -> None:
-        """Runs until cancelled. The cell after a dropped baton is the first to be overdue, and its seats take turns."""
+        """Runs until cancelled. The cell after a dropped baton is the first to be overdue, and its seats take turns.
+
+        One member of a resting cell looks as early as if all cells rotated, since a whole shift may have restarted.
+        """
         context, cells = self._context, len(self._cells)
         cell, seat = context.topology.cell_of(context.me), context.topology.seat_of(context.me)
         if not cell and not await until(lambda: self.baton.number, self.changed, timeout_s=seat * context.patience_s):
@@ -107,8 +110,9 @@ class Ring:
             baton, was_still = self.baton, False
             visit_s = baton.course.visit_s * context.slowness
             gap_s = STILL_VISITS * visit_s + 2 * context.patience_s
-            ahead, place = (cell - baton.number) % cells + 1, (seat + baton.number) % len(context.members)
-            due_s = (ahead + (OVERDUE_LAPS - 1) * cells) * visit_s + (1 + place / 2) * gap_s
+            ahead, place = shifts.visits_until(self._plan, baton, cell), (seat + baton.number) % len(context.members)
+            ahead = ahead if place else min(ahead, cells)
+            due_s = (ahead + (OVERDUE_LAPS - 1) * max(ahead, cells)) * visit_s + (1 + place / 2) * gap_s
             await change(self.changed, deadline=asyncio.get_running_loop().time() + due_s)
             waits = Backoff(gap_s, context.random)
             while self.baton is baton:
@@ -138,11 +142,12 @@ class Ring:
         return True
 
     async def _offer_round(self, baton: Baton, doubted: Container[int] = ()) -> bool:
-        context, cells, course, dark = self._context, len(self._cells), baton.course, set[int]()
-        for number in range(baton.number + 1, baton.number + cells + 1):
-            cell, began = self.cell_of(number), now()
+        context, cells, offered, dark = self._context, len(self._cells), baton, set[int]()
+        while True:
+            offered = shifts.following(self._plan, offered)
+            cell, course, began = self.cell_of(offered.number), offered.course, now()
             is_open = cell not in dark and (cell not in doubted or await self._glance(cell, course))
-            is_taken = is_open and await self._offer(replace(baton, number=number, course=course), baton)
+            is_taken = is_open and await self._offer(offered, baton)
             if not (is_taken or dark):
                 others = (each for each in range(cells) if each != cell)
                 looks = (self._glance(each, course) if each in doubted else self._find(each) for each in others)
@@ -153,8 +158,9 @@ class Ring:
             dark.add(cell)
             if cells - len(dark) < majority(cells):
                 break
-            context.emit("visit_skipped", number=number, cell=cell)
+            context.emit("visit_skipped", number=offered.number, cell=cell)
             course = absences.dark(rules.darkened(course, cell, now() - began), self._cells[cell])
+            offered = replace(offered, course=course)
         sites = (site for cell in sorted(dark) for site in self._cells[cell])
         self.waiting = Waiting(NO_MAJORITY, context.names_down(sites))
         return False

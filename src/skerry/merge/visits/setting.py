@@ -13,7 +13,7 @@ from skerry.formats.visit_messages import Baton, Course, Fetch, Holder, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.holding import Holding
-from skerry.merge.visits import absences
+from skerry.merge.visits import absences, shifts
 from skerry.merge.visits.calls import Calls
 from skerry.merge.visits.states import LOST_VISITS, Dated, State, States, steps_behind
 from skerry.merge.visits.views import Views
@@ -50,6 +50,9 @@ class Setting:
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
 
+    def change_bytes(self, baton: Baton, parts: Iterable[int]) -> float:
+        return shifts.sized(self.plan, baton).change_bytes * self.share(parts)
+
     async def recent_states(self, baton: Baton, parts: Sequence[int]) -> dict[int, State]:
         """Those that the site has, and that are at most a few steps behind the baton's."""
         held = zip(parts, await self.states.get(parts), strict=True)
@@ -68,7 +71,8 @@ class Setting:
                 await asyncio.sleep(max(baton.course.visit_s, self.context.patience_s))
                 states |= await self._fetched(baton, missing, owner)
         missing = [part for part in parts if part not in states]
-        if lost := [part for part in missing if must or baton.number - baton.holders[part][0].number > LOST_VISITS]:
+        numbers = len(baton.course.affords) if baton.course.rota.lap else LOST_VISITS  # a shift's lap is about as long
+        if lost := [part for part in missing if must or baton.number - baton.holders[part][0].number > numbers]:
             for part in lost:
                 self.context.emit("visit_state_lost", number=baton.number, part=part)
             sizes_bytes = {part: self.plan.state_bytes * self.share([part]) for part in lost}

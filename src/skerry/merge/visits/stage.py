@@ -20,6 +20,7 @@ from skerry.fleet.cells import rotated
 from skerry.formats.align import AlignStatus, Candidate, marked
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import (
+    Baton,
     Copy,
     Course,
     Fetch,
@@ -41,7 +42,7 @@ from skerry.merge.holding import PACED, Holding
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces import resume
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.visits import absences, caller, states, views
+from skerry.merge.visits import absences, caller, shifts, states, views
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing, Writer, take_copy
@@ -113,7 +114,7 @@ class Visits:
         self._passing: asyncio.Task[Payloads | None] | None = None
         self._calling: tuple[int, asyncio.Task[Payloads | None]] | None = None
         self._promise = 0, 0, -math.inf  # the number, the caller, and until when
-        self._spared: tuple[int, int] | None = None  # the last visit's number, and the bytes that were left before it
+        self._spared: tuple[Baton, int] | None = None  # of the last visit, and the bytes that were left before it
         self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
         self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = self._has_lagged = False  # in the visit before the last, and in any
@@ -297,9 +298,9 @@ class Visits:
         presence = replace(presence, best_bytes_s=self._calls.gauge.best_bytes_s)
         if peer not in context.members:  # so its own visit may still be going on
             return presence
-        if self._spared and number > self._spared[0]:
-            lap_bytes = max(0, self._spared[1] - spare_bytes) * len(context.plan.cells) // (number - self._spared[0])
-            presence = replace(presence, lap_bytes=lap_bytes)
+        if self._spared:
+            laps = shifts.turns_since(self._plan, self._spared[0], number)
+            presence = replace(presence, lap_bytes=max(0, self._spared[1] - spare_bytes) // laps)
         is_late = bool(self._visit and self._visit.is_late)
         self._was_awaited &= reading is None
         self._has_lagged |= is_slow or is_late
@@ -349,7 +350,7 @@ class Visits:
         if context.me not in marked(baton.course.missed) and not self._may_still_lag():
             context.excuses.withdraw(context.me)
         if self._setting.sizes:
-            self._spared = baton.number, self._spare_bytes()
+            self._spared = baton, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
         self._was_awaited = not self._is_ready()
         if roster.caller != context.me:

@@ -55,8 +55,8 @@ class Views:
     async def lineages(self, number: int, parts: Sequence[int]) -> tuple[Lineage, ...]:
         return tuple([await self._desk.lineage(self._name(number, part)) for part in parts])
 
-    async def follow(self, number: int, part: int, state: State) -> None:
-        await self._desk.follow(name := self._name(number, part), state.message)
+    async def follow(self, number: int, part: int, state: State, coarseness: float) -> None:
+        await self._desk.follow(name := self._name(number, part), state.message, coarseness)
         await self._note(name, state._replace(message=b"", mark=0))
 
     async def updates_since(self, parts: Sequence[int], request: Fetch) -> Payloads | None:
@@ -128,7 +128,10 @@ class Views:
         request = Fetch(Wanted.VIEWS_STEPS, baton.number, which=tuple(parts))
         steps, answered = dict[int, list[int]](), 0
         least = [baton.holders[part][0].steps - 1 for part in parts]
-        for members in (cells[own - back] for back in range(len(cells))):
+        order = sorted(
+            range(len(cells)), key=lambda cell: (cell not in baton.course.rota.lap, (own - cell) % len(cells))
+        )
+        for members in map(cells.__getitem__, order):
             asked = zip(members, await asyncio.gather(*(self._ask(site, request) for site in members)), strict=True)
             found = {site: msgspec.msgpack.decode(each[0], type=list[int]) for site, each in asked if each}
             steps |= found

@@ -13,6 +13,7 @@ import msgspec
 from skerry.fleet.cells import rotated
 from skerry.formats.align import marked
 from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
+from skerry.merge.visits import shifts
 from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.course import LATE, is_churning
 from skerry.merge.visits.owners import SPARABLE_SHARE, Duty
@@ -63,7 +64,8 @@ class Visit:
 
     async def catch_up(self) -> None:
         """Runs until the next visit."""
-        me, lap_s = self._context.me, len(self._context.plan.cells) * self.roster.baton.course.visit_s
+        me, baton = self._context.me, self.roster.baton
+        lap_s = shifts.visits_until(self._plan, baton, self._context.topology.cell_of(me)) * baton.course.visit_s
         mates = [site for site in self.roster.senders if site != me and site not in self.roster.slow]
         for laps in count():
             await asyncio.sleep(lap_s * (2 ** (laps // 3) if laps else CATCH_UP_LAPS))
@@ -176,8 +178,10 @@ class Visit:
         return all(each.changes > self.roster.views[part][0].changes for part, each in zip(parts, own, strict=True))
 
     async def _copy(self, site: int, request: Fetch, lot: int, begun: dict[int, bytes] | None = None) -> bool:
-        size_bytes = self._plan.change_bytes * self._share(lot)
-        return await self._setting.views.copy(site, request, self.roster.lots[lot].parts, size_bytes, begun=begun)
+        setting, parts = self._setting, self.roster.lots[lot].parts
+        return await setting.views.copy(
+            site, request, parts, setting.change_bytes(self.roster.baton, parts), begun=begun
+        )
 
     async def _await_updates(self, duties: Iterable[Duty]) -> float:
         """Returns the share of the model that has this visit's change."""

@@ -1,5 +1,6 @@
 """Takes the fleet through its whole passes, cell after cell, by the course and the dealing of `merge.visits`."""
 
+import dataclasses
 import pickle
 import random
 import sys
@@ -14,14 +15,14 @@ from skerry.fleet.cells import Topology, rotated
 from skerry.formats.align import marked
 from skerry.formats.plan import SitePlan
 from skerry.formats.visit_messages import Baton, Course, Lot
+from skerry.formats.visits import cell_of
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
-from skerry.learning.simulate.whole.shifts import Rota, Turn
 from skerry.learning.simulate.whole.worker import Sent, Worker
-from skerry.merge.visits import absences
+from skerry.merge.visits import absences, shifts
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
 from skerry.merge.visits.dealing import owed_bytes, unusable_bytes
@@ -34,7 +35,7 @@ from skerry.whole.steering import Reading, Steering, steer
 Weights = Mapping[str, Tensor]
 
 TRACES, SAVES = 10, 20  # in a run
-_SAVED = "course", "steering", "_rota", "_spared", "_baton", "_counts", "_readings", "_random", "_ledger"
+_SAVED = "course", "steering", "_spared", "_baton", "_counts", "_readings", "_random", "_ledger"
 
 
 class Passed(NamedTuple):
@@ -90,7 +91,7 @@ class _Run:
         fleet.scatter(worker.call, [(Worker.begin, blocks) for blocks in self._hosted])
         self.course, self.steering = rules.first(self._plan, len(self._cells)), Steering()
         self._spared: dict[int, float] = {}  # by each site, at its last roll call
-        self._counts, self._rota = Counter[str](), Rota(self._trial.whole.shifts, len(self._cells))
+        self._counts = Counter[str]()
         sites = [SitePlan("", "", 0, 1.0, 1.0)] * self._trial.sites
         self._dealer, self._baton = Dealer(self._plan, sites, Topology(self._cells), self._sizes), Baton(0, self.course)
 
@@ -108,8 +109,15 @@ class _Run:
     def visit(self, records: Mapping[int, PassRecord]) -> bool:
         """Returns False once there are no more."""
         plan, ledger, sizes = self._plan, self._ledger, self._sizes
-        turn = self._rota.next_turn(self.course.progress, rules.visits_left(plan, self.course))
-        cell, furthest = turn.cell, max(self.course.progress, self.steering.furthest)
+        self._baton = shifts.following(plan, replace(self._baton, course=self.course))
+        self.course, dealer = (
+            self._baton.course,
+            dataclasses.replace(self._dealer, plan=shifts.sized(plan, self._baton)),
+        )
+        cell, furthest = (
+            cell_of(self._baton.number, len(self._cells)),
+            max(self.course.progress, self.steering.furthest),
+        )
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > furthest)
         away = self._outage.away(self.course.progress)
         spares = {site: ledger.left(site) for site in alive if site in self._readings and site not in away}
@@ -122,7 +130,7 @@ class _Run:
         seated = (site for owners in self._baton.seats for site in owners if self._deaths.get(site, 2) > furthest)
         fit = {site: ledger.left(site) for site in seated if site not in away} | spares
         baton = with_missed_calls(replace(self._baton, course=before), fit)
-        if lots := self._dealer.lots(baton, cell, fit, senders) if laps >= 1 and senders else []:
+        if lots := dealer.lots(baton, cell, fit, senders) if laps >= 1 and senders else []:
             self._baton = replace(baton, seats=tuple(lot.owners for lot in lots if plan.is_standing))
         else:
             before = rules.skipped(before, cell)
@@ -132,10 +140,12 @@ class _Run:
         ledger.call_roll(spares)
         self._spared |= spares
         after, readings = rules.begun(plan, before, cell), {site: self._readings[site] for site in senders}
-        self.steering = steer(plan.settings, self.steering, readings, before.progress, after.progress - before.progress)
+        share, lap = after.progress - before.progress, shifts.longest_lap(plan, before)
+        self.steering = steer(plan.settings, self.steering, readings, before.progress, share, lap)
+        after = shifts.taken(after, cell, self.steering.cell_loss)
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
-        self._pass(turn, senders, lots)
+        self._pass(cell, senders, lots)
         self.course = absences.made_up(plan, self._outage.stakes, self._held(rules.ended(after, plan.visit_s)))
         return True
 
@@ -151,9 +161,8 @@ class _Run:
         sizes = {"whole": sum(means.values()), "most": float(ledger.spent.max()), "allowed": ledger.allowance_bytes}
         counts = {"whole_passes": course.passes, "progress": course.progress, "whole_h": course.elapsed_s / 3600}
         counts["retreats"] = self.steering.attempt.number
-        counts |= (
-            {"rounds_of_shifts": self._rota.rounds, "forgetting": self._rota.forgetting} if self._rota.rounds else {}
-        )
+        if course.rota.rounds:
+            counts |= {"rounds_of_shifts": course.rota.rounds, "forgetting": course.rota.forgetting}
         return counts | self._counts | {f"{name}_models": each / model_bytes for name, each in (sizes | means).items()}
 
     def _held(self, course: Course) -> Course:
@@ -164,16 +173,15 @@ class _Run:
         took_s, back = outage.wait(course.progress, wait_s)
         return absences.held(outage.stakes, absences.noted(course, back, back), took_s)
 
-    def _pass(self, turn: Turn, senders: list[int], lots: list[Lot]) -> None:
+    def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""
-        ledger, cell = self._ledger, turn.cell
+        ledger, coarseness = self._ledger, shifts.grain(self._baton).coarseness
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
-        changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost, turn.coarseness)
+        changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost, coarseness)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         classes = self._outage.stakes.present(marked(self.course.missed))
         sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering, classes)
         self._readings |= {site: each.reading for site, each in sent.items()}
-        self._rota.note(turn, {site: each.reading.withheld for site, each in sent.items()})
         inboxes = ({block: {s: sent[s].messages[block] for s in present} for block in own} for own in self._hosted)
         found = self._fleet.scatter(worker.call, [(Worker.step, each, self.steering) for each in inboxes])
         stepped: dict[int, tuple[Stepped, int]] = {block: each for some in found for block, each in some.items()}
