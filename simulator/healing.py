@@ -13,7 +13,6 @@ from simulator.orders import give_order
 from simulator.plans import HOUR_S, Setting, with_seating
 from simulator.scenario import SETTLING_S, Outcome, Storm, judge, unexcused
 from simulator.stand_ins import weight_of
-from skerry.merge.holding import MUCH_WEIGHT
 
 TWIN_SHARE = 0.9  # of its passes, or of those that had been made when an order came
 LASTS_S = 20, 150, 400, 1200
@@ -62,7 +61,7 @@ class HealingFault(Storm):
         passes, cut_short = shipped_passes(self._fleet), self._fleet.finals[0].manifest.cut_short
         require(passes >= TWIN_SHARE * self._passes - 1, f"healing: {passes} passes for {self._passes}; {cut_short}")
         for site, twins in enumerate(self._turnout):
-            is_heavy = weight_of(site) > MUCH_WEIGHT * sum(map(weight_of, range(len(self._turnout))))
+            is_heavy = weight_of(site) > self._fleet.plan.may_miss * sum(map(weight_of, range(len(self._turnout))))
             own, least = self._fleet.annals.passes_of(site), is_heavy * TWIN_SHARE * twins - MISSED_PASSES
             require(own >= least, f"healing: site {site} was in {own:.3g} passes for {twins:.3g}")
 

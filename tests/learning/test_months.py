@@ -79,7 +79,6 @@ def test_a_new_healthy_way_of_running_costs_no_fault_five_points():
     assert all(after > before - 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal never chooses the parent")
 @pytest.mark.parametrize("turns", ["sketch", "whole"])
 def test_a_month_with_few_rows_and_nothing_new_does_not_end_below_its_parent(tmp_path, turns):
     save_file((parent := parent_of()).state_dict(), path := tmp_path / "parent.safetensors")

@@ -1,8 +1,13 @@
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES, bitmap
+from skerry.formats.manifest import Record
 from skerry.formats.visits import VisitPlan
+from skerry.merge.holding import Waits
+from skerry.merge.visits import absences
 from skerry.merge.visits import course as rules
 
 CELLS, LAPS, VISIT_BYTES = 6, 30, 1000
@@ -130,3 +135,18 @@ def test_a_visit_without_a_step_is_made_up_until_the_deadline():
     begun = rules.begun(PLAN, rules.first(PLAN, CELLS), 0)
     early, late = (rules.ended(replace(begun, is_overdue=each), 10, 0, has_stepped=False) for each in (False, True))
     assert (early.tries, early.progress, late.tries, late.progress) == (0, 0, 1, begun.progress)
+
+
+def progress_after(*turnouts):
+    """Among 100 sites without classes. So many are away for each 30 visits in turn."""
+    waits = Waits(SimpleNamespace(duration_s=3600), [Record(site, b"", 10, 1) for site in range(100)], 0.1)
+    course = rules.first(PLAN, CELLS)
+    for number, away in enumerate(each for each in turnouts for _ in range(30)):
+        course = rules.ended(rules.begun(PLAN, course, number % CELLS), 10)
+        course = absences.made_up(PLAN, waits, replace(course, away=bitmap(range(away))))
+    return course.progress
+
+
+def test_a_region_that_returns_sets_the_schedule_back_and_ordinary_weather_does_not():
+    calm = progress_after(0, 0, 0, 0)
+    assert progress_after(5, 13, 6, 12) == calm and progress_after(5, 30, 30, 8) < calm - 0.2

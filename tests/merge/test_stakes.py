@@ -7,7 +7,8 @@ import pytest
 import torch
 
 from skerry.formats.class_shares import encode_shares
-from skerry.merge.holding import REBOOT_S, Stakes
+from skerry.formats.manifest import Record
+from skerry.merge.holding import REBOOT_S, Waits
 from skerry.tasks.contract import Contract
 from skerry.tasks.objective import Objective
 from skerry.trainer.class_counter import ClassCounter
@@ -23,9 +24,9 @@ def wait_by_records_s(records, away):
     return stakes_of(records).wait_s(away, LEFT_S, SPARE_S, 0)
 
 
-def stakes_of(records):
-    classes = dict(enumerate(records))
-    return Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
+def stakes_of(classes, may_miss=0.1):
+    records = (Record(site, b"", 1000, 1, classes=each) for site, each in enumerate(classes))
+    return Waits(SimpleNamespace(duration_s=3600), records, may_miss)
 
 
 @pytest.mark.parametrize("sites", [4, 5, 8])
@@ -108,3 +109,8 @@ def test_one_common_class_of_a_tiny_site_is_not_taken_for_a_large_share_of_a_tho
     counts = np.ones((600, 1000))
     counts[0, 7] = 100
     assert wait_s(counts, [0]) == 0
+
+
+@pytest.mark.parametrize(("may_miss", "expected_s"), [(0.05, SPARE_S), (0.1, 0)])
+def test_the_contract_says_how_much_weight_the_passes_wait_for(may_miss, expected_s):
+    assert stakes_of([b""] * 16, may_miss).wait_s([0], LEFT_S, SPARE_S, 0) == expected_s

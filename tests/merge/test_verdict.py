@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.class_shares import UNNAMED, encode_shares
+from skerry.formats.class_shares import encode_shares
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
-from skerry.formats.traces import OwnScores
-from skerry.formats.withheld import Paired, Scored, Withheld
-from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, Standing, verdict
-from tests.merge.verdicts import improves, judged
+from skerry.formats.traces import Meeting
+from skerry.formats.withheld import Paired, Scored, Vote, Withheld
+from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, prefers_parent
+from tests.merge.verdicts import Standing, improves, judged, verdict
 
 BALANCED = Metric.named("balanced_accuracy")
 ROWS = 1000  # of each site
@@ -133,9 +133,9 @@ def test_healthy_judges_cannot_vouch_for_an_unseen_site_that_may_have_all_the_fa
     assert not verdict(recalls([950] + [10] * 5, [1] + [0] * 5, [1] + [0.7] * 5, 3), None, fleet(3, 1)).ships
 
 
-@pytest.mark.parametrize(("faults_found", "ships"), [(0.93, True), (0.86, False)])
-def test_a_gain_on_rare_faults_can_make_up_for_one_dead_site_of_twenty(faults_found, ships):
-    assert verdict(recalls([9900, 100], [1, 0.85], [1, faults_found], 19), None, fleet(19, 1)).ships is ships
+@pytest.mark.parametrize(("may_miss", "ships"), [(0.1, True), (0.04, False)])
+def test_a_small_gain_on_rare_faults_ships_if_one_dead_site_of_twenty_may_be_missed(may_miss, ships):
+    assert verdict(recalls([9900, 100], [1, 0.85], [1, 0.86], 19), None, fleet(19, 1), may_miss).ships is ships
 
 
 @pytest.mark.parametrize("wanted", [None, Tally("classes", [[1, 1, 1, 0]] * 2)])
@@ -146,29 +146,10 @@ def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen
 
 
 @pytest.mark.parametrize(
-    ("away", "weight", "traced", "own", "ships"),
-    [
-        pytest.param(2, 0, ROWS, 40, True, id="they only gossiped"),
-        pytest.param(2, ROWS, 0, 100, False, id="they are in the average, and have no score"),
-        pytest.param(1, 0, 2 * ROWS, 80, False, id="it outweighs every judge, and the model leans to it"),
-        pytest.param(2, 0, ROWS, 85, False, id="their rows are easy"),
-        pytest.param(2, 0, ROWS, 100, False, id="they have no score"),
-    ],
-)
-def test_an_absent_site_can_lose_what_its_own_model_got_right(away, weight, traced, own, ships):
-    heldout = recalls([600] * 4, 0.4, 0.68, 4)
-    sums = recalls([60] * 4, 0.5, 0.95, 4, wanted=Tally("classes", [[1] * 4] * 2), heldout=heldout)
-    found = verdict(
-        sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced, own_scores=OwnScores(100, own))
-    )
-    assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
-
-
-@pytest.mark.parametrize(
     ("away", "its_mix", "ships"),
-    [(30, [0.5, 0.5, 0], True), (30, [0, 0, 1], True), (120, [0.5, 0.5, 0], True), (120, [0, 0, 1], False)],
+    [(30, [0.5, 0.5, 0], True), (30, [0, 0, 1], True), (120, [0.5, 0.5, 0], False), (120, [0, 0, 1], False)],
 )
-def test_a_large_fleet_seals_ten_points_unless_many_are_away_and_alone_have_some_class(away, its_mix, ships):
+def test_a_large_fleet_seals_ten_points_unless_a_fifth_of_it_is_away(away, its_mix, ships):
     sums = recalls([4000, 4000, 0], 0.8, 0.9, 600 - away)
     assert verdict(sums, None, fleet(600 - away, away, [0.5, 0.5, 0], its_mix)).ships is ships
 
@@ -198,7 +179,7 @@ def ships_without_an_early_leaver(gain, seed):
     gained = random.binomial(rows, 0.08) - random.binomial(rows, 0.02)
     sums = recalls(rows, 0.6, 0.6 + gained / np.maximum(rows, 1) + gain - gained.sum() / 480, 3)
     sites = [Standing(ROWS, True, True, encode_shares(mix)) for mix in mixes[1:]]
-    leaver = Standing(0, False, False, encode_shares(mixes[0]), rows=ROWS, traced=round(0.2**2 * ROWS))
+    leaver = Standing(0, False, False, met=Meeting(ROWS, 0.2, encode_shares(mixes[0])))
     return verdict(sums, None, [*sites, leaver]).ships
 
 
@@ -250,7 +231,7 @@ def test_held_out_rows_on_which_the_tasks_own_headline_is_unknown_do_not_overrul
 
 
 @pytest.mark.parametrize(
-    ("chosen", "rows", "ships"), [(None, ROWS, False), (Metric.named("accuracy"), ROWS, True), (None, 100, True)]
+    ("chosen", "rows", "ships"), [(None, ROWS, False), (Metric.named("accuracy"), ROWS, False), (None, 100, True)]
 )
 def test_a_dead_sites_own_class_is_not_given_up_for_about_the_same_accuracy(chosen, rows, ships):
     sites = fleet(11, 1, [1 / 11] * 11 + [0], [1 / 21] * 11 + [10 / 21], weight=rows)
@@ -288,22 +269,42 @@ def test_a_small_saving_in_a_tasks_own_loss_is_not_worth_an_absent_sites_class(a
     assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says how large that loss can get")
-def test_nor_is_it_worth_an_absent_sites_readings():
-    assert not verdict(by_loss(0.02, 0.001, 3), None, fleet(3, 1)).ships
-
-
 def test_an_absent_site_with_the_judges_300_classes_loses_none_of_them():
     assert verdict(by_loss(0.3, 0.02, 3), None, fleet(3, 1, *2 * [np.full(300, 1 / 300)])).ships
-
-
-@pytest.mark.parametrize(("average", "judges", "away", "ships"), [(0.02, 3, 1, 0), (2, 3, 1, 1), (0.02, 570, 30, 1)])
-def test_an_absent_site_that_cannot_name_its_classes_may_have_its_own(average, judges, away, ships):
-    sites = [each._replace(classes=UNNAMED) for each in fleet(judges, away)]
-    assert verdict(by_loss(average, average / 20, judges), None, sites).ships == ships
 
 
 @pytest.mark.parametrize(("average", "judges", "away", "ships"), [(0.98, 3, 1, 0), (0.4, 3, 1, 1), (0.98, 570, 30, 1)])
 def test_a_classifier_that_is_judged_by_its_loss_guards_an_absent_site_too(average, judges, away, ships):
     sums = recalls([500] * 4, average, 0.999, judges, loss=0.05)
     assert verdict(sums, Metric.named("loss"), fleet(judges, away)).ships == ships
+
+
+def test_one_site_with_enough_rows_does_not_overrule_the_votes_of_three():
+    sums = recalls([26, 26], 0.92, [0.92, 0.92 - 2 / 26])
+    votes = Vote(3 * ROWS, 130, 9 * ROWS**2 / 130, Paired(300, 80**2), 1.5 * ROWS)
+    assert sums.lead.standard_errors < -1.1 and improves(replace(sums, weight=4 * ROWS, vote=votes))
+
+
+def beside_parent(rows, parent, final, loss):
+    sums = recalls(rows, parent, final, 4, loss)
+    return replace(sums, parent=sums.average)
+
+
+@pytest.mark.parametrize(
+    ("rows", "parent", "final", "loss", "is_kept"),
+    [
+        pytest.param([100, 100], 0.96, 0.94, 1.3, True, id="it is worse"),
+        pytest.param([100, 100], 0.96, 0.96, 1.3, True, id="it shows no gain"),
+        pytest.param([100, 100], 0.9, 0.94, 0.8, False, id="it gains"),
+        pytest.param([4000, 4000], 0.96, 0.96, 0.95, False, id="it lowers the loss on many rows"),
+        pytest.param([200, 2], [0.96, 0], [0.94, 1], 1.1, False, id="it has learned a new fault"),
+    ],
+)
+def test_the_parent_is_kept_unless_the_winner_beats_it_too(rows, parent, final, loss, is_kept):
+    assert prefers_parent(beside_parent(rows, parent, final, loss), None) == is_kept
+
+
+def test_a_parent_that_few_sites_could_score_is_not_kept():
+    some, others = beside_parent([100, 100], 0.96, 0.8, 2), recalls([100, 100], 0.9, 0.9, 5)
+    assert prefers_parent(some, None) and not prefers_parent(some + others, None)
+    assert not prefers_parent(others, None)

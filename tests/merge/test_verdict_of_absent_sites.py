@@ -1,17 +1,23 @@
-"""What the seal makes of an absent site's own scores, and of classes that only the parent knows, on made-up sums."""
+"""What the seal makes of sites that neither took part in the last passes nor scored, on made-up sums."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import skerry
+from skerry.formats.class_shares import encode_shares
+from skerry.formats.lineage import Form
+from skerry.formats.manifest import Manifest, Unheard
 from skerry.formats.tally import Tally
-from skerry.formats.traces import OwnScores
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import SiteError
-from skerry.merge.seal.verdict import FORGETS, verdict
-from tests.merge.test_likeness import usual_means
-from tests.merge.test_verdict import BALANCED, ROWS, fleet, recalls
+from skerry.merge.seal.verdict import UNCOVERED
+from skerry.verify.use import use_checks
+from tests.merge.test_verdict import BALANCED, ROWS, by_loss, fleet, recalls
+from tests.merge.verdicts import Standing, verdict
 
-ONLY_GOSSIPED = {"weight": 0, "rows": ROWS, "traced": ROWS}
 EVEN = [1 / 8] * 8
+ONLY_GOSSIPED = {"weight": 0, "met": Meeting(ROWS, 1.0)}
 
 
 def on_heldout_rows(judges, average, final):
@@ -21,68 +27,62 @@ def on_heldout_rows(judges, average, final):
     return recalls([60] * 8, average, final, judges, wanted=Tally("classes", [EVEN] * 2), heldout=heldout)
 
 
-@pytest.mark.parametrize("own", [OwnScores(99, 99), OwnScores()], ids=["it says so", "it says nothing"])
-def test_no_loss_ships_when_an_excluded_site_is_easier_than_every_judge(own):
-    """As on four real nodes, where it fell from 99 to 0, and all four sites together from 63 to 56."""
-    sites = fleet(3, 1, EVEN, EVEN, own_scores=own, **ONLY_GOSSIPED)
-    assert not verdict(on_heldout_rows(3, 0.51, 0.76), None, sites).ships
+@pytest.mark.parametrize("standing", [{}, ONLY_GOSSIPED], ids=["it contributed", "it only gossiped"])
+@pytest.mark.parametrize(("final", "ships"), [(0.45, False), (0.76, False), (0.95, True)])
+def test_the_gain_must_cover_one_site_of_four_and_it_is_reported_whichever_model_ships(standing, final, ships):
+    """On four real nodes such a site fell from 99 to 0, while the judges rose from 51 to 76."""
+    found = verdict(on_heldout_rows(3, 0.51, final), None, fleet(3, 1, EVEN, EVEN, **standing))
+    assert (found.ships, found.unheard, found.is_open) == (ships, Unheard(0.25), True)
 
 
-@pytest.mark.parametrize(
-    ("chosen", "standing"),
-    [pytest.param(BALANCED, ONLY_GOSSIPED, id="another headline"), pytest.param(None, {}, id="contributors")],
-)
-def test_a_clear_gain_ships_though_a_third_of_the_weight_is_cut_off(chosen, standing):
-    sites = fleet(4, 2, EVEN, EVEN, own_scores=OwnScores(100, 45), **standing)
-    assert verdict(on_heldout_rows(4, 0.4, 0.68), chosen, sites).ships
+@pytest.mark.parametrize(("may_miss", "is_allowed"), [(0.1, False), (0.2, True)])
+def test_a_moderate_gain_ships_if_the_contract_allows_for_the_absent_site(may_miss, is_allowed):
+    found = verdict(recalls([500] * 8, 0.865, 0.937, 5), None, fleet(5, 1, EVEN, EVEN), may_miss)
+    assert (found.ships, not found.unheard, not found.is_open) == (is_allowed,) * 3
 
 
-@pytest.mark.parametrize(("own", "ships"), [(OwnScores(45, 100), True), (OwnScores(100, 45), False)])
-def test_a_gain_on_withheld_rows_is_set_against_a_score_on_such_rows(own, ships):
-    assert verdict(recalls([500] * 8, 0.4, 0.68, 4), None, fleet(4, 2, EVEN, EVEN, own_scores=own)).ships == ships
+def test_a_contract_can_allow_for_no_site_at_all():
+    assert verdict(recalls([500] * 8, 0.3, 0.9, 599), None, fleet(599, 1), may_miss=0).unheard
 
 
-def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_gives_the_judges():
-    assert not verdict(on_heldout_rows(3, 0.8, 0.9), None, fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(15, 15))).ships
+def test_a_class_goes_unheard_whatever_the_contract_allows():
+    found = verdict(recalls([500, 500, 0], 0.3, 0.9, 19), None, fleet(19, 1, [0.5, 0.5, 0], [0.9, 0, 0.1]), 0.5)
+    assert (found.ships, found.unheard) == (True, Unheard(0.05, (2,)))
 
 
-def test_no_loss_ships_when_the_average_serves_an_absent_site_better_than_its_own_model_did():
-    """On four real nodes without gossip, such a site fell from 63 to 0. A gain of 19 at three others is less."""
-    sites = fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(100, 54), has_gossiped=False)
-    assert not verdict(on_heldout_rows(3, 0.4, 0.59), None, sites).ships
-    assert verdict(on_heldout_rows(3, 0.4, 0.65), None, sites).ships  # 3 points over all four, after that fall
+def test_an_absent_site_is_reported_where_only_a_loss_judges():
+    assert verdict(by_loss(0.02, 0.001, 3), None, fleet(3, 1)).unheard == Unheard(0.25)
 
 
-@pytest.mark.parametrize(
-    ("made", "gain", "retired", "ships"),
-    [
-        pytest.param((-98, 100, 128), 0.03, 0, False, id="it is lost"),
-        pytest.param((-98, 100, 128), 0.3, 0, True, id="the others gain more"),
-        pytest.param((-4, 100, 128), 0.01, ROWS, True, id="it is kept"),
-        pytest.param((-3, 13, 26), 0.01, ROWS, True, id="a few are lost by chance"),
-        pytest.param((-3, 3, 128), 0.01, ROWS, True, id="it is a spare output"),
-        pytest.param(None, 0.03, ROWS, False, id="no rows can be made"),
-        pytest.param(None, 0.03, 0, True, id="none can be made, and no site has gone"),
-    ],
-)
-def test_made_rows_show_whether_a_class_that_nobody_has_is_kept(made, gain, retired, ships):
-    tally = made and Tally("classes", [[0] * 8 + [each] for each in (*made, 0)])
-    found = verdict(recalls([1000] * 8 + [0], 0.6, 0.6 + gain, 4, made=tally), None, fleet(4, 0, EVEN), retired)
-    assert (found.ships, found.trouble) == (ships, None if ships else FORGETS)
+@pytest.mark.parametrize("chosen", [None, BALANCED])
+@pytest.mark.parametrize("average", [0.25, 0.89], ids=["the first month", "a later month"])
+def test_600_sites_in_bad_weather_ship_their_passes_and_have_nothing_to_report(chosen, average):
+    """30 are dead, 90 are offline since the last passes, and 30 were left out of those for wrong data."""
+    mixes = np.random.default_rng(0).dirichlet([0.1] * 16, 600)
+    sites = [
+        Standing(ROWS, site >= 150, site >= 60, encode_shares(mix), is_barred=30 <= site < 60)
+        for site, mix in enumerate(mixes)
+    ]
+    sites[0] = sites[0]._replace(weight=2 * ROWS)
+    found = verdict(recalls(32 * mixes[150:].sum(0), average, 0.91, 450), chosen, sites)
+    assert (found.ships, found.unheard) == (True, None)
 
 
-@pytest.mark.parametrize(("final", "is_clear"), [(0.76, False), (0.95, True)])
-def test_a_gain_is_clear_only_if_it_covers_an_absent_sites_fall_from_a_perfect_score(final, is_clear):
-    found = verdict(on_heldout_rows(3, 0.51, final), None, fleet(3, 1, EVEN, EVEN, **ONLY_GOSSIPED))
-    assert found.is_clear == is_clear
+@pytest.mark.parametrize(("its_mix", "ships"), [([0.99, 0.01], True), ([0.5, 0.5], False)])
+def test_a_gain_on_rare_faults_covers_an_absent_region_unless_most_of_them_are_there(its_mix, ships):
+    found = verdict(recalls([9900, 100], [1, 0.1], [1, 0.9], 80), None, fleet(80, 20, [0.99, 0.01], its_mix))
+    assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
 
 
-NO_MEANS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one with readings of its own gives those sums")
+def test_verify_fails_a_model_that_too_much_went_unheard_for_and_names_the_class():
+    fields = dict.fromkeys(["run", "plan", "initial_digest", "model_digest"], "") | {"parent": None, "bits": None}
+    manifest = Manifest(**fields, contributors=(), excluded=(), form=Form(outputs=("ok", "ice")))
+    manifest = replace(manifest, unheard=Unheard(0.25, (1,)))
+    (check,) = (each for each in use_checks(manifest, None, None, None, trusted=False) if each.status == "failed")
+    assert "25% of the weight" in check.detail and "may_miss=0.1" in check.detail and "class ice" in check.detail
 
 
-@pytest.mark.parametrize("has_means", [True, pytest.param(False, marks=NO_MEANS)])
-def test_a_moderate_gain_ships_if_the_absent_site_was_like_the_others(has_means):
-    """As in the audit's `align-latecomer`."""
-    sites = fleet(5, 1, EVEN, EVEN, own_scores=OwnScores(90))
-    sites = [each._replace(class_means=usual_means(site) * has_means) for site, each in enumerate(sites)]
-    assert verdict(recalls([500] * 8, 0.865, 0.937, 5), None, sites).ships
+@pytest.mark.parametrize("share", [-0.1, 0.6, 10, "0.1", None])
+def test_a_share_that_cannot_be_meant_is_refused(share):
+    with pytest.raises(TypeError, match="may_miss"):
+        skerry.Contract(may_miss=share)

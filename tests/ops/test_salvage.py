@@ -320,8 +320,8 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
     with (west := project.bundle("west")).occupy():
         monkeypatch.setattr(type(west), "readable_parent", lambda _: Path("parent"))
         weights = asyncio.run(FolderLearner(west, None, unheard).inherited())
-    names = [*(site.name for site in west.plan.sites), "east", "retired"]
-    assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5, "retired": 7}
+    names = [*(site.name for site in west.plan.sites), "east"]
+    assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5}
 
 
 @pytest.mark.parametrize("waited_s", [60, 7200])

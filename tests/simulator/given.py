@@ -6,7 +6,7 @@ from unittest import mock
 
 from simulator import aligner
 from simulator.stand_ins import stand_in_correction
-from skerry.formats.align import Candidate, Outcome
+from skerry.formats.align import Candidate, Outcome, bitmap
 from skerry.formats.chunks import index_of, name_of
 from skerry.formats.status import Waiting
 from tests.simulator.telling import story
@@ -15,7 +15,7 @@ ALIGNING_S = 30
 
 
 @contextmanager
-def sealing(sites=12, cell_size=4, passes=lambda site: (1000,), makers=lambda passes: None, **setting):
+def sealing(sites=12, cell_size=4, passes=lambda site: (1000,), makers=lambda passes: None, finishers=(), **setting):
     """`passes` gives those of each site's candidates, and `makers` the cells that made one: by default all."""
 
     def align(context, schedule, store, chunks, *_):
@@ -29,7 +29,7 @@ def sealing(sites=12, cell_size=4, passes=lambda site: (1000,), makers=lambda pa
                     await chunks.put(correction)
                 name = name_of(index_of(correction))
                 context.emit("handed_over", digest=name.hex(), shapers=5)
-                candidates.append(Candidate(name, 0, count, b"\x05", cells))
+                candidates.append(Candidate(name, 0, count, b"\x05", cells, finished_by=bitmap(finishers)))
             return Outcome(tuple(candidates))
 
         waiting = [Waiting("the given time", ())]

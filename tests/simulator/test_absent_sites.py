@@ -1,9 +1,7 @@
 """What the seal makes of sites that are in the average, and then stay away."""
 
-import asyncio
 import copy
 import dataclasses
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,10 +10,9 @@ from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner, weight_of
-from skerry.daemon.learner import FolderLearner, weights_in
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
-from skerry.formats.traces import Meeting, OwnScores
+from skerry.formats.traces import Meeting
 from skerry.merge.learner import Gossiped
 from skerry.merge.seal.value import MISSED
 from skerry.merge.seal.verdict import UNCOVERED
@@ -29,8 +26,8 @@ from tests.simulator.turns import aligning, run_to_pass, run_to_turn
 SITES = 20
 
 
-@pytest.mark.parametrize(("away", "ships"), [(range(0, SITES, REGIONS), False), (range(5), True)])
-def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
+@pytest.mark.parametrize(("away", "ships"), [(range(0, SITES, REGIONS), False), ([0], True)])
+def test_a_moderate_gain_ships_without_one_site_of_twenty_but_not_without_a_region(away, ships):
     with aligning(SITES, cell_size=SITES) as (fleet, trouble):
         fleet.loss = lambda passes: 0.7
         run_to_pass(fleet, 2, site=5)
@@ -40,6 +37,7 @@ def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
         contributors(fleet)
         manifest = fleet.finals[5].manifest
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+        assert bool(manifest.unheard) != ships
 
 
 def with_recalls(sums, rows, final, average):
@@ -90,24 +88,6 @@ def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, 
     assert bool(fleet.finals[0].manifest.corrections) == ships
 
 
-@pytest.mark.parametrize(("own", "ships"), [(40, True), (99, False)])
-def test_a_contribution_tells_the_seal_how_much_its_site_can_lose(monkeypatch, own, ships):
-    def trained(self, steps, original=StandInLearner._trained):
-        return dataclasses.replace(original(self, steps), own_scores=OwnScores(own))
-
-    async def score(self, correction, *, adjusts, original=StandInLearner.score):
-        sums, share = await original(self, correction, adjusts=adjusts), weight_of(4) / sum(map(weight_of, range(4)))
-        return with_recalls(sums, sums.weight * np.array([0.5, 0.5]), 0.3 + 0.6 * share, 0.3)
-
-    monkeypatch.setattr(StandInLearner, "_trained", trained)
-    monkeypatch.setattr(StandInLearner, "score", score)
-    with aligning(5) as (fleet, trouble):
-        run_to_pass(fleet, 2, site=1)
-        trouble.crash(4)
-        contributors(fleet)
-    assert bool(fleet.finals[0].manifest.corrections) == ships
-
-
 def sealed_without_site_7(monkeypatch, owner, age):
     async def gossiped(self, share):
         absent = copy.copy(self)
@@ -128,20 +108,6 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
     manifest = sealed_without_site_7(monkeypatch, owner, age)
     assert bool(manifest.corrections) == ships
     assert manifest.absent == {"site-7": round(weight_of(7) * age**2)}
-
-
-@pytest.mark.parametrize(("lost", "ships"), [(32, False), (0, True)])
-def test_the_next_run_guards_an_early_leavers_own_class(monkeypatch, lost, ships):
-    """Hardly any of its weight is handed on."""
-    with monkeypatch.context() as first:
-        weights = weights_in(sealed_without_site_7(first, 7, 0.1))
-
-    async def score(self, correction, *, adjusts, original=StandInLearner.score):
-        made = Tally("classes", [[0, 0, -lost], [0, 0, 32], [0, 0, 32], [0, 0, 0], [0, 0, 32]])
-        return replace(await original(self, correction, adjusts=adjusts), made=made)
-
-    monkeypatch.setattr(StandInLearner, "score", score)
-    assert bool(sealed_with_the_owner_down(monkeypatch, lambda site: weights[f"site-{site}"]).corrections) == ships
 
 
 def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
@@ -208,30 +174,6 @@ def test_status_and_verify_say_that_a_site_without_a_score_was_excluded(monkeypa
     assert "site-7, excluded from the average" in "".join(not_judged(manifest.scorecard, has_parent=False))
 
 
-def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
-    assert not sealed_with_the_owner_down(monkeypatch).corrections
-
-
-def test_the_next_run_guards_the_class_that_a_retired_site_has_put_into_its_parent(monkeypatch):
-    """The parent had a sixth site, of equal weight, and no other has its class."""
-    average = SimpleNamespace(corrections=(), absent={}, cut_short=None)
-    average.contributors = [SimpleNamespace(site=f"site-{site}", weight=100) for site in range(6)]
-
-    async def inherited(self):
-        sites = [SimpleNamespace(name=f"site-{site}") for site in range(5)]
-        bundle = SimpleNamespace(plan=SimpleNamespace(sites=sites), readable_parent=lambda: "parent")
-        return await FolderLearner.inherited(SimpleNamespace(_bundle=bundle, _left_out=lambda: asyncio.sleep(0, [])))
-
-    give_a_class_to(monkeypatch, None)
-    monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: average)
-    monkeypatch.setattr("asyncio.to_thread", lambda function, *given: asyncio.sleep(0, function(*given)))
-    monkeypatch.setattr(StandInLearner, "inherited", inherited)
-    with aligning(5) as (fleet, trouble):
-        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
-        contributors(fleet)
-    assert not fleet.finals[0].manifest.corrections
-
-
 @pytest.mark.parametrize("owner", [None, 3])
 def test_a_class_that_no_judge_has_rows_of_costs_no_gain_while_all_sites_score(monkeypatch, owner):
     """It may be a spare output, or a retired site's. Training keeps what the parent knew of it."""
@@ -261,12 +203,6 @@ def test_two_cells_of_three_keep_the_average_for_a_moderate_gain_and_name_the_th
     manifest, dark = without_an_unknown_cell
     assert (manifest.corrections, manifest.cut_short) == ((), UNCOVERED)
     assert set(manifest.scorecard.unjudged.sites) == dark
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sites have no recorded means")
-def test_two_cells_of_three_seal_a_moderate_gain_without_the_third(without_an_unknown_cell):
-    manifest, _ = without_an_unknown_cell
-    assert manifest.corrections, manifest.cut_short
 
 
 def test_an_average_that_only_beat_the_passes_of_a_few_sites_is_not_taken_for_the_best():

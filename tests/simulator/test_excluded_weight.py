@@ -7,7 +7,7 @@ from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import weights_in
 from skerry.formats.plan import SitePlan
 from skerry.formats.traces import Meeting
-from skerry.merge.learner import RETIRED, Gossiped, NothingToContribute
+from skerry.merge.learner import Gossiped, NothingToContribute
 from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning
@@ -136,17 +136,6 @@ def test_a_site_that_left_early_costs_no_gain_although_a_judge_stopped_with_it(m
     assert manifest.corrections
 
 
-def test_sites_that_a_salvage_went_without_are_no_region_of_their_own(monkeypatch):
-    async def gossiped(self, share):
-        return Gossiped(met_at(1, dict.fromkeys(range(20, 25), 250)), 1)
-
-    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
-    with aligning(20, cell_size=20) as (fleet, _):
-        fleet.loss = lambda passes: 0.7
-        contributors(fleet)
-    assert fleet.finals[0].manifest.corrections
-
-
 @pytest.mark.parametrize("loss", [0.7, 1.1])
 def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, loss):
     gone = {5: SitePlan("north", "", 1, 1, 1), 6: SitePlan("never ran", "", 1, 1, 1)}
@@ -169,19 +158,18 @@ def test_a_site_that_only_gossiped_in_a_run_that_did_not_align_is_named_as_unjud
     assert manifest.cut_short == UNCOVERED and manifest.scorecard.unjudged.sites == ("site-0",)
 
 
-@pytest.mark.parametrize(("regions", "ships"), [("nnnnn", False), ("abcde", True)])
-def test_a_salvage_does_not_take_a_lost_region_for_scattered_sites(monkeypatch, regions, ships):
+def test_a_salvage_that_goes_without_a_fifth_of_the_weight_says_so_although_its_gain_ships(monkeypatch):
     async def gossiped(self, share):
-        gone = {site: SitePlan(f"gone-{site}", each, 1, 1, 1) for site, each in enumerate(regions, 20)}
-        return Gossiped(met_at(1, dict.fromkeys(gone, sum(map(weight_of, range(20))) // 20)), 1, gone)
+        gone = {site: SitePlan(f"gone-{site}", "", 1, 1, 1) for site in (5, 6)}
+        return Gossiped(met_at(1, dict.fromkeys(gone, sum(map(weight_of, range(1, 5))) // 8)), 1, gone)
 
     monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
-    with aligning(20, cell_size=20, linger_s=600) as (fleet, trouble):
-        fleet.loss = lambda passes: 0.75
+    with aligning(5, linger_s=600) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.3
         trouble.crash(0)  # so that the sites look up whom they have met, as a salvage's always do
         contributors(fleet)
     manifest = fleet.finals[1].manifest
-    assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+    assert manifest.corrections and manifest.unheard.share == pytest.approx(0.2, abs=0.01)
 
 
 def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch):
@@ -191,11 +179,11 @@ def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch
     assert sealed_without_site_0(monkeypatch, inherited=weights).corrections
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retired site counts only for a class that all lack")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retired site does not count")
 def test_the_next_run_guards_a_retired_site_that_had_no_class_of_its_own(monkeypatch):
     """It guards the same share of the parent if the site is only down."""
     weights = dict.fromkeys(range(1, 5), 100)
-    assert not sealed_without_site_0(monkeypatch, inherited=weights | {RETIRED: 100}).corrections
+    assert not sealed_without_site_0(monkeypatch, inherited=weights).corrections
 
 
 @pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])

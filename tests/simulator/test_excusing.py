@@ -5,7 +5,7 @@ import pytest
 from simulator.healing import FAULTS
 from simulator.orders import give_order
 from simulator.plans import planned_passes
-from skerry.merge.holding import HELD, PACED, STALLS, Stakes
+from skerry.merge.holding import HELD, PACED, STALLS, Waits
 from tests.simulator.telling import status
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 from tests.simulator.test_holding import hold, own_classes  # noqa: F401
@@ -30,7 +30,7 @@ def test_the_passes_still_wait_for_a_site_that_leaves_after_the_order(whole, cel
 
 
 def test_the_wait_for_many_sites_is_named_and_ended_like_any_other(monkeypatch):
-    monkeypatch.setattr(Stakes, "wait_s", lambda *_: 0.0)  # as in a run with no time to spare
+    monkeypatch.setattr(Waits, "wait_s", lambda *_: 0.0)  # as in a run with no time to spare
     with fleet_of(False, 1, size=5) as (fleet, trouble):
         make_passes(fleet, 2)
         returns = [trouble.crash(site, power_loss=True) for site in (3, 4)]

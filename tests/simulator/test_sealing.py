@@ -139,7 +139,7 @@ def test_an_even_split_for_a_day_costs_only_time_and_few_bytes(cell_size):
 
 @pytest.mark.parametrize("operations", range(0, 60, 4))
 def test_a_proposer_may_die_at_any_step(operations):
-    with sealing() as (fleet, trouble):
+    with sealing(finishers=range(12)) as (fleet, trouble):
         run_to(fleet, "proposing")
         proposer = fleet.events("proposing")[0].site
         trouble.at_operation(proposer, operations, lambda: trouble.crash(proposer, power_loss=True))

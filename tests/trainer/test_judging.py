@@ -23,7 +23,6 @@ from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
 from skerry.learning.whole.task_source import task_fit
-from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.contract import PLAIN, Contract, Other, Quantities
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
@@ -34,7 +33,7 @@ from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
 from skerry.whole.contradiction import contradicting
 from tests.merge import verdicts
-from tests.merge.verdicts import NAMES, improves, report
+from tests.merge.verdicts import NAMES, Standing, improves, report, verdict
 from tests.validation.logs import cut_of, withholding
 
 

@@ -7,17 +7,16 @@ import pytest
 import torch
 
 from skerry.fleet.bundle import Bundle
+from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.scorecard import Unjudged
 from skerry.formats.setbacks import setbacks
 from skerry.learning.align.parents_classes import add_made_rows
-from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning.judging import maker_of
 from skerry.trainer.initial import build_model, site_task
 from tests.contracts import stating
-from tests.merge.test_verdict import ROWS, fleet, recalls
-from tests.merge.verdicts import judged
+from tests.merge.test_verdict import recalls
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -46,8 +45,8 @@ def trained(model, classes):
 
 
 @pytest.mark.parametrize("scale", [1, 100], ids=["as they are", "the loss scales its rows"])
-@pytest.mark.parametrize(("classes", "trouble"), [(2, FORGETS), (3, None)])
-def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeypatch, classes, trouble, scale):
+@pytest.mark.parametrize(("classes", "trouble"), [(2, True), (3, False)])
+def test_the_scorecard_shows_whether_the_candidate_has_kept_the_class(tmp_path, monkeypatch, classes, trouble, scale):
     (task := tmp_path / "task.py").write_text(TASK + stating("Classes()", f"split=lambda b: (b[0] / {scale}, b[1])"))
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     torch.manual_seed(0)
@@ -60,7 +59,6 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     found = add_made_rows(sums, maker_of(bundle, parent), parent, gradients, states)
     _, made, tried, *_ = found.made.sums
     assert made[2] > tried[2] / 2 and tried[3] > 0 == made[3]
-    assert judged(found).trouble == trouble
     card = scorecard(found, bundle.plan.training, ["north"])
     assert [each.name for each in card.made] == ["2"] and bool(setbacks(card)) == bool(trouble)
     assert not setbacks(scorecard(found.without_candidate(), bundle.plan.training, ["north"]))
@@ -81,31 +79,11 @@ def site_data(site):
 """
 
 
-@pytest.mark.parametrize(
-    ("unjudged", "codes", "retired", "trouble"),
-    [
-        pytest.param(Unjudged(), torch.int64, ROWS, FORGETS, id="the last run scored it"),
-        pytest.param(Unjudged(), torch.float32, ROWS, FORGETS, id="its code is a reading"),
-        pytest.param(None, torch.int64, ROWS, FORGETS, id="the parent has no scorecard"),
-        pytest.param(None, torch.float32, ROWS, None, id="it has none, and takes only readings"),
-        pytest.param(Unjudged(("2",), (), 1), torch.int64, ROWS, None, id="the last run had no rows of it"),
-        pytest.param(Unjudged(), torch.int64, 0, None, id="no site has gone"),
-    ],
-)
-def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatch, unjudged, codes, retired, trouble):
-    """Only an alarm code shows it. On four real nodes, a retired site's such class fell from 99 to 7."""
-    monkeypatch.setattr("skerry.learning.retention.codes.FoundCodes._is_encoding", lambda *_: False)
-    sums = coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble)
-    assert sums.made.sums[1][2] == 0 < sums.made.sums[2][2]
-    assert verdict(sums, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble
-
-
-@pytest.mark.parametrize("retired", [0, ROWS], ids=["it did not occur", "its site is retired"])
 @pytest.mark.parametrize("codes", [torch.int64, torch.float32], ids=str)
-@pytest.mark.parametrize("trouble", [FORGETS, None], ids=["lost", "kept"])
-def test_the_seal_sees_whether_a_class_that_only_a_code_shows_is_lost(tmp_path, monkeypatch, codes, retired, trouble):
+@pytest.mark.parametrize("trouble", [True, False], ids=["lost", "kept"])
+def test_the_scorecard_shows_whether_a_class_that_only_a_code_shows_is_lost(tmp_path, monkeypatch, codes, trouble):
     sums = coded_sums(tmp_path, monkeypatch, Unjudged(), codes, trouble)
-    assert verdict(sums, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble
+    assert bool(setbacks(scorecard(sums, TrainingPlan(1, 32, 1.0), ["north"]))) == trouble
 
 
 def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):

@@ -9,9 +9,8 @@ from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
-from skerry.formats.traces import Meeting, OwnScores
+from skerry.formats.traces import Meeting
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import RETIRED
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
@@ -43,11 +42,10 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
     for first, number in ((0, 4), (late - 2, late)):  # with an outage in between
         peer = trainee(partner(plan, number, 0), 10_000)
         peer.classes.see((torch.ones(1), torch.tensor([number % 7])), CLASSES)
-        peer.own_scores = lambda: OwnScores(70, 40)
         train(ours, first, number)
         train(peer, 0, 4)
         exchange(ours.mixer, peer.mixer, number)
-        met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares, OwnScores(70, 40))
+        met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares)
     restarted = trainee(0, 100)
     restarted.resume(early := ours.capture(0.9))
     assert early.label.progress == 0.9, "by which a salvage weighs the notes of an earlier release"
@@ -79,9 +77,7 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
 
     def weights(**sealed):
         write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
-        inherited = asyncio.run(learner.inherited())
-        assert inherited.pop(RETIRED) == 8 + sealed.get("absent", {}).get("left out", 0)
-        return inherited
+        return asyncio.run(learner.inherited())
 
     shaped = Correction("", 1, 1, None, None, (plan.sites[1].name,))
     assert weights(cut_short=UNCOVERED) == weights(corrections=(shaped,)) == {0: 9, 1: 8, 2: 7}

@@ -36,3 +36,12 @@ def test_a_row_that_cannot_be_used_shifts_no_other_rows_label(tmp_path):
     data = as_data((features, (labels := torch.arange(600) % 7) + 1, torch.rand(600)), "rows")
     found = stated_labels(data, task_with(tmp_path, WEIGHTS_LAST).meaning)
     assert found.values[:, 0].tolist() == labels.index_fill(0, torch.tensor([3, 300]), 0).tolist()
+
+
+@pytest.mark.parametrize("site", range(4))
+def test_a_small_site_withholds_enough_rows_with_a_label_although_a_third_are_masked(tmp_path, site):
+    task = task_with(tmp_path, stating("Classes()", "split=lambda b: (b[0], b[1].masked_fill(b[2] == 0, -100))"))
+    has_label = torch.rand(1500, generator=torch.Generator().manual_seed(site)) > 1 / 3
+    data = as_data((torch.randn(1500, 4), torch.arange(1500) % 3, has_label.float()), "rows")
+    cut = withholding(site, 4).cut(data, lambda: stated_labels(data, task.meaning))
+    assert has_label[cut.judging].sum() >= 48

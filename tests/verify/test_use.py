@@ -32,7 +32,7 @@ def checks_of(found, heldout=None, **changes):
     sums = pool(found)
     card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
     checks = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False, unlike_parent=""),
+        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent=""),
         withheld,
         heldout,
         None,

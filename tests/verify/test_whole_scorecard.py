@@ -209,7 +209,12 @@ def test_a_class_lost_at_a_site_whose_evidence_has_not_come_still_fails_the_mode
     fleet = fleet_of(sites, labels=["ok", "gear", "ice"])
     card = completed(fleet.sealed, fleet.reports | {"site-2": spoil(fleet.reports["site-2"])}, fleet.names)
     check = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False, unlike_parent=""), None, None, None, trusted=False, card=card
+        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent=""),
+        None,
+        None,
+        None,
+        trusted=False,
+        card=card,
     )[1]
     assert check.status == "failed" and "class 2 ice is 0.0%" in check.detail
     assert card.uncounted == ("site-2",) and "the classes at site-2" in "".join(not_judged(card, has_parent=True))

@@ -112,8 +112,8 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
         click.echo("No site has the final model yet. Fetch again later, or with --wait, to add it.")
     if manifest.refused and (out / REFUSED_FILE).exists():
         click.echo(
-            f"The final model is only the average. {out / REFUSED_FILE} is the aligned model, which the seal refused. "
-            "Score both on rows of all sites before you choose."
+            f"{out / REFUSED_FILE} is the aligned model, which the seal refused. "
+            "Score it and the final model on rows of all sites before you choose."
         )
     elif manifest.refused:
         click.echo("No site served the aligned model, which the seal refused. Fetch again once more sites are up.")

@@ -24,7 +24,15 @@ from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
-from skerry.verify.wording import NO_GAIN, budget_would_help, describe_idle, describe_losses, grouped, seal_rows
+from skerry.verify.wording import (
+    NO_GAIN,
+    PARENT_WON,
+    budget_would_help,
+    describe_idle,
+    describe_losses,
+    grouped,
+    seal_rows,
+)
 
 MOST_ROWS = 5
 
@@ -121,6 +129,7 @@ def print_summary(summary: Summary) -> None:
     if summary.passes_planned and summary.contributors:
         sealed = describe_losses(summary.correction) if summary.correction else "the final model is the plain average"
         sealed += f": {NO_GAIN}" if summary.withheld and not (summary.correction or summary.cut_short) else ""
+        sealed = f"the final model is the parent: {PARENT_WON}" if summary.keeps_parent else sealed
         made, due = summary.passes, summary.passes_planned
         passes = f"{made:,} of {due:,} passes" if made <= due else f"{made:,} passes, for {due:,} planned"
         rows.append(("Aligning", f"{passes}; {sealed}"))

@@ -31,7 +31,7 @@ from skerry.fleet.state_owner import read_owners
 from skerry.formats.documents import Versioned
 from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import FULL_TRAINING, Correction
-from skerry.formats.traces import Meeting, OwnScores
+from skerry.formats.traces import Meeting
 from skerry.storage.files import make_folder, remove, unused_name
 from skerry.storage.patience import pauses
 from skerry.tensors.files import opened_tensors, write_tensors
@@ -62,8 +62,6 @@ class Label(Struct, frozen=True, kw_only=True):
     progress: float = 1.0  # the share of the planned training time that had passed
     classes: bytes = b""  # their shares of the rows that have trained
     left_out: int = 0  # rows whose targets are outside `target_range`
-    own_scores: OwnScores | None = None
-    class_means: bytes = b""
     unmoved: str = ""  # see `learning.resting.Unmoved`
     task: str = ""  # the digest of the version that its trainer had
     earlier_steps: int = 0  # those of its steps that were on another one

@@ -21,7 +21,7 @@ from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import RETIRED, Gossiped, NothingToContribute, Trained
+from skerry.merge.learner import Gossiped, NothingToContribute, Trained
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.storage.patience import FIRST_PAUSE_S, LONGEST_PAUSE_S, patiently_in_thread
 from skerry.tensors.files import read_manifest, write_state
@@ -106,8 +106,7 @@ class FolderLearner:
             if manifest := await patiently_in_thread(lambda: read_manifest(path)) if path else None:
                 listed = weights_in(manifest)
         names = [site.name for site in (*self._bundle.plan.sites, *await self._left_out())]
-        weights = {index: listed.pop(name) for index, name in enumerate(names) if name in listed}
-        return weights | ({RETIRED: sum(listed.values())} if listed else {})
+        return {index: listed[name] for index, name in enumerate(names) if name in listed}
 
     async def _left_out(self) -> list[SitePlan]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""
@@ -195,8 +194,6 @@ class FolderLearner:
             correction,
             label.classes,
             label.left_out,
-            label.own_scores,
-            label.class_means,
             unmoved=label.unmoved,
             task=label.task,
             earlier_steps=label.earlier_steps,

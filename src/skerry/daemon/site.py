@@ -131,6 +131,7 @@ class Site:
             cut_short=self.manifest.cut_short if self.manifest else self._merge.cut_short(),
             withheld=self.manifest.withheld if self.manifest else None,
             no_gain=bool(self.manifest and self.manifest.has_no_gain),
+            keeps_parent=bool(self.manifest and self.manifest.keeps_parent),
             task=self._host.task.own_digest,
             run_task=self._host.task.digest,
         )

@@ -8,6 +8,7 @@ from typing import Literal
 from msgspec import Struct
 
 Predicts = Literal["classes", "flags", "quantities", "other"]
+MAY_MISS = 0.1
 
 
 class Names(Struct, frozen=True, omit_defaults=True):
@@ -34,6 +35,7 @@ class Form(Struct, frozen=True, omit_defaults=True):
     idle_scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # a parent's, of layers that had none, as when frozen
     predicts: Predicts | Literal["open"] | None = None  # "open" if `plan` could read no rows, and None up to 0.12.0
     outputs: tuple[str, ...] = ()  # their names in the task's contract
+    may_miss: float = MAY_MISS  # as in that contract
 
 
 class Taught(Struct, frozen=True, omit_defaults=True):
@@ -59,3 +61,8 @@ class Inheritance(Struct, frozen=True, omit_defaults=True):
     taught: Taught = Taught()
     has_quantities: bool = False  # its targets have shown that they are not
     lacks_scales: bool = False  # so layers that it gives weights to must train in raw units
+
+    @property
+    def is_same_model(self) -> bool:
+        """So that the run's initial weights can ship as the parent."""
+        return not (self.added or self.outputs or self.unlike)

@@ -18,7 +18,6 @@ from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.task_version import TaskVersion
-from skerry.formats.traces import OwnScores
 
 MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
@@ -63,8 +62,8 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     correction: Correction | None = None  # in version 2, one that the site had added by itself
     classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
     left_out: int = 0
-    own_scores: OwnScores | None = None
-    class_means: bytes = b""  # see `formats.class_means`
+    own_scores: tuple[int, ...] | None = None  # these two are only in records from up to 0.13.0, and are not used
+    class_means: bytes = b""
     unmoved: str = ""
     task: TaskVersion | None = None  # the run's, as far as the site knew
     earlier_steps: int = 0  # those of its steps that were on another version
@@ -79,6 +78,13 @@ class Exclusion(Struct, frozen=True, array_like=True, tag=1):
 
 
 Decision = Record | Exclusion
+
+
+class Unheard(Struct, frozen=True):
+    """The sites that neither took part in the last passes nor scored their result."""
+
+    share: float  # of the weight
+    classes: tuple[int, ...] = ()  # the first few that only they have
 
 
 class Seal(Struct, frozen=True, array_like=True, tag=2):
@@ -97,6 +103,8 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     is_unjudged: bool = False
     is_idle: bool = False
     task: str = ""  # the digest of the version by which the sites judged
+    unheard: Unheard | None = None  # these two are as in the manifest
+    keeps_parent: bool = False
 
     @property
     def site(self) -> int:
@@ -154,12 +162,18 @@ class Manifest(Struct, frozen=True, kw_only=True):
     is_idle: bool = False  # whole passes learned nothing
     task: str = ""  # the digest of the run's version of the task; empty in a rehearsal, and up to 0.12.0
     average_task: str = ""  # that of the average, if the task was mended afterwards
+    unheard: Unheard | None = None  # only if it is more than the task's contract allows
+    keeps_parent: bool = False  # no model of the run beat it, so the tensors are the run's initial ones
     seal: str = ""  # a checksum of the other fields
 
     @property
     def has_no_gain(self) -> bool:
         """Whether the seal kept the average, though nothing had cut aligning short."""
-        return bool(self.judged_weight and not (self.corrections or self.cut_short or self.is_unjudged))
+        return bool(self.judged_weight and self.is_average and not (self.cut_short or self.is_unjudged))
+
+    @property
+    def is_average(self) -> bool:
+        return not (self.corrections or self.keeps_parent)
 
     def sealed(self) -> "Manifest":
         unsealed = canonical_json(replace(self, seal=""))
@@ -289,6 +303,8 @@ def final_manifest(
         cut_short=seal.cut_short,
         is_falling=seal.is_falling,
         is_idle=seal.is_idle,
+        unheard=seal.unheard,
+        keeps_parent=seal.keeps_parent,
         withheld=with_exclusions(seal.withheld, excluded),
         judged_weight=seal.judged_weight,
         absent=average.absent if seal.absent is None else absent,

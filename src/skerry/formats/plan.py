@@ -10,7 +10,7 @@ from skerry.formats.align import AlignPlan
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
-from skerry.formats.lineage import Predicts
+from skerry.formats.lineage import MAY_MISS, Predicts
 from skerry.formats.score import Metric
 from skerry.formats.visits import VisitPlan
 
@@ -168,6 +168,10 @@ class Plan(Struct, frozen=True):
         """What the model predicts, if the plan says."""
         planned = self.layout.form.predicts if self.layout.form else None
         return self.training.loss or (None if planned == "open" else planned)
+
+    @property
+    def may_miss(self) -> float:
+        return self.layout.form.may_miss if self.layout.form else MAY_MISS
 
     def observer_bytes(self, site: int) -> int:
         return self.budget.scaled(self.sites[site].budget_bytes).observer_bytes

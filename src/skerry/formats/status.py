@@ -43,6 +43,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     cut_short: str | None = None  # what ended aligning early
     withheld: WithheldScores | None = None  # the final manifest's
     no_gain: bool = False  # the seal kept the average, since no correction showed a gain
+    keeps_parent: bool = False  # or the parent, since no model showed a gain over that
     site_model: SiteModel | None = None  # with `personalise`, once that has ended
     task: str = ""  # the digest of the version in its bundle; empty if those files were altered
     run_task: str = ""  # that of the newest version that it has heard of

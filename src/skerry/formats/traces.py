@@ -3,20 +3,12 @@
 from msgspec import Struct
 
 
-class OwnScores(Struct, frozen=True, array_like=True):
-    """The most that a site's own model has got right of its own rows, in points. It has taught no more."""
-
-    withheld: int = 100
-    heldout: int = 100
-
-
 class Meeting(Struct, frozen=True, array_like=True):
     """A site's last exchange of gossip with a peer."""
 
     rows: int  # the peer's
     age: float  # the share of the planned training that had gone into the model by then
     classes: bytes = b""  # the peer's: see `formats.class_shares`
-    own_scores: OwnScores | None = None  # the peer's
 
     def weight(self, final_age: float = 1.0) -> float:
         """A peer that is last met early has given little, and later steps wear that away."""
@@ -26,13 +18,12 @@ class Meeting(Struct, frozen=True, array_like=True):
 class Trace(Struct, frozen=True, array_like=True, omit_defaults=True):
     inherited: int = 0  # its weight in the model that the run started from, scaled to this run's
     met: Meeting | None = None
-    name: str = ""  # these two only of a site that a salvage goes without
-    region: str = ""
+    name: str = ""  # only of a site that a salvage goes without
 
     def __or__(self, other: "Trace") -> "Trace":
         """The most that either of two sites knows."""
         met = max(filter(None, (self.met, other.met)), key=lambda each: (each.weight(), each.rows), default=None)
-        return Trace(max(self.inherited, other.inherited), met, self.name or other.name, self.region or other.region)
+        return Trace(max(self.inherited, other.inherited), met, self.name or other.name)
 
 
 class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -40,12 +31,11 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     sites: dict[int, Trace] = {}  # those that a salvage goes without come after the plan's
     ages: dict[float, int] = {}  # how much of the average's weight has models of each age
-    retired: int = 0  # like `Trace.inherited`, of all sites that are off the roster
 
     def __add__(self, other: "Traces") -> "Traces":
         sites = self.sites | {site: self.sites.get(site, each) | each for site, each in other.sites.items()}
         ages = self.ages | {age: self.ages.get(age, 0) + weight for age, weight in other.ages.items()}
-        return Traces(sites, ages, max(self.retired, other.retired))
+        return Traces(sites, ages)
 
     @property
     def age(self) -> float:

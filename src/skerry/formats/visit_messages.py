@@ -58,12 +58,10 @@ class Course(Message, frozen=True):
     away: bytes = b""  # at the last two,
     excused: bytes = b""  # and since it was waited for in vain
     held_s: float = 0.0  # for which the baton has waited for them
-    untaught: tuple[
-        tuple[float, float], ...
-    ] = ()  # rising shares of the classes that are theirs, and from what progress
+    untaught: tuple[tuple[float, float], ...] = ()  # rising levels of `Waits.untaught`, and from what progress
     departures: Count = 0  # roll calls that have missed a member which the one before had found
     skips: Count = 0  # visits that dark cells have not taken
-    was_set_back: bool = False  # for classes that have returned, so the visits may go on for longer
+    was_set_back: bool = False  # for sites that have returned, so the visits may go on for longer
     lost_s: float = 0.0  # of `elapsed_s`, what went into waiting for sites that were away
     calm_s: float = 0.0  # how long a visit has taken when none was
     counted_s: float = 0.0  # `elapsed_s - lost_s` at the end of the last visit

@@ -105,6 +105,11 @@ class SiteError(Struct, frozen=True, array_like=True):
         headline, leads = self.headline[1:2] + self.headline[1:], self.parent_leads[1:] * 2
         return replace(self, error=self.average_error, headline=headline, parent_leads=leads)
 
+    def with_parent_final(self) -> "SiteError":
+        assert self.parent_error is not None
+        headline = self.headline[2:] + self.headline[1:]
+        return replace(self, error=self.parent_error, headline=headline, parent_leads=(0, 0))
+
 
 class Vote(Struct, frozen=True, array_like=True):
     """What sites say whose judging rows are too few to hide one. It is coarse, and shows neither model's score."""
@@ -268,6 +273,23 @@ class Withheld(Struct, frozen=True, array_like=True):
         made = self.made and Tally("classes", [[0] * len(self.made.sums[0]), *self.made.sums[1:]])
         nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), made=made)
         return replace(nested, final=average, average=average, parent=parent, by_site=sites, lead=Paired())
+
+    def against_parent(self) -> "Withheld":
+        """With the parent in the average's place, at the sites that have scored it on rows that did not train."""
+        heldout = self.heldout.against_parent() if self.heldout and self.heldout.beside_parent else None
+        if self.stands_in or not ((some := self.beside_parent) and some.parent):
+            return Withheld(self.weight, self.sites, heldout=heldout)
+        return replace(some, average=some.parent, lead=some.parent.excess, vote=Vote(), heldout=heldout)
+
+    def with_parent_final(self) -> "Withheld":
+        """For a seal that keeps the parent. Call it on sums that are `without_candidate`."""
+        heldout = self.heldout.with_parent_final() if self.heldout and self.heldout.beside_parent else None
+        if not ((old := (some := self.against_parent()).parent) and (new := some.final)):
+            return replace(some, heldout=heldout, gaps=self.gaps)
+        parent = Scored(old.loss, old.tally, own=old.own, hits=old.hits)
+        sites = tuple(each.with_parent_final() for each in self.by_site if each.parent_error is not None)
+        some = replace(some, final=parent, average=new, parent=parent, parent_to_average=None, lead=Paired())
+        return replace(some, by_site=sites, heldout=heldout, gaps=self.gaps)
 
     def headline(self, chosen: Metric | None) -> Metric:
         """The plan's, or the usual one if these sums do not give that."""

@@ -7,6 +7,7 @@
         spread   of the decisions and the finished sum
     align    fine-tunes that average on the sites' gradients
         visits   takes whole passes, if the plan has them
+        stakes   says how much weight, and which classes, lie with absent sites
         holding  says how long passes wait for absent sites
     seal     decides on one correction, or on none
 

@@ -6,14 +6,12 @@ from typing import Protocol, TypeVar
 
 from skerry.formats.manifest import FULL_TRAINING, Correction, Flaw, Manifest
 from skerry.formats.plan import SitePlan
-from skerry.formats.traces import Meeting, OwnScores
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.desk import Desk
 from skerry.tensors.state import State
 
 T = TypeVar("T")
-
-RETIRED = -1  # stands for all sites of the parent that are off the roster
 
 
 class Offload(Protocol):
@@ -30,8 +28,6 @@ class Trained:
     correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
     classes: bytes = b""  # their shares of its rows
     left_out: int = 0  # rows whose targets are outside `target_range`
-    own_scores: OwnScores | None = None
-    class_means: bytes = b""
     unmoved: str = ""  # see `learning.resting.Unmoved`
     task: str = ""  # the digest of the version that its trainer had
     earlier_steps: int = 0  # those of its steps that were on another one
@@ -82,7 +78,7 @@ class Learner(Protocol):
     async def inherited(self) -> dict[int, int]:
         """The sites' weights in the model that the run started from, if this site has that file.
 
-        They are numbered as in `Gossiped`, or are `RETIRED`.
+        They are numbered as in `Gossiped`.
         """
 
     async def initial(self) -> State:

@@ -93,7 +93,7 @@ class Merge:
             if seal.correction and chunks:
                 index = await self._offload(partial(index_of, chunks))
                 self._store.remember(chunks_series(seal.correction.digest), [index, *chunks])
-            state = await self._assemble(decisions, totals)
+            state = await (self._learner.initial() if seal.keeps_parent else self._assemble(decisions, totals))
             raw, _, digest = await self._offload(lambda: self._folded(state, chunks))
         final = await self._offload(lambda: final_manifest(plan, average, seal, digest))
         await self._write(partial(self._learner.publish, raw, final))

@@ -145,8 +145,6 @@ class Store:
             trained.correction,
             trained.classes,
             trained.left_out,
-            trained.own_scores,
-            trained.class_means,
             unmoved=trained.unmoved,
             task=task,
             earlier_steps=trained.earlier_steps,

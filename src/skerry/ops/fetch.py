@@ -274,6 +274,8 @@ async def _fetch_model(
         chunks = await chunks_of("the correction", seal.correction)
         write_atomically(out.correction_path, msgspec.msgpack.encode(chunks))
         state, digest, _ = folded(correction.apply(average, chunks, plan.layout), holder.model_digest)
+    elif seal and seal.keeps_parent:
+        state, digest, _ = folded(initial, holder.model_digest)
     manifest = final_manifest(plan, manifest, seal, digest)
     write_state(out.final_path, plan.layout, state, manifest)
     if seal and seal.refused:

@@ -58,6 +58,7 @@ class Overview:
     cut_short: str | None
     withheld: WithheldScores | None
     no_gain: bool
+    keeps_parent: bool
     suspects: tuple[Suspect, ...] = ()
 
 
@@ -82,6 +83,7 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         cut_short=next((s.cut_short for s in [s for s in sites if s.model_digest] or sites if s.cut_short), None),
         withheld=withheld_scores(plan, None, snapshots.values()),
         no_gain=any(site.no_gain for site in sites),
+        keeps_parent=any(site.keeps_parent for site in sites),
         suspects=suspects_of(snapshots.values()),
     )
 

@@ -80,6 +80,8 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
             differences[-1] = ["the model's structure"] * (traced.structure not in (None, planned.structure))
             if traced.form and planned.form and traced.form.predicts not in ("open", planned.form.predicts):
                 differences[-1].append("what the task predicts")
+            if traced.form and traced.form.may_miss != record.plan.may_miss:
+                differences[-1].append("may_miss")
         if not differences[-1]:
             if record is found:
                 log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)

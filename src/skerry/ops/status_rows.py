@@ -9,7 +9,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import BREACH, describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, is_overdue, needs, problems
-from skerry.verify.wording import NO_GAIN, Row, describe_idle, describe_losses, grouped, seal_rows
+from skerry.verify.wording import NO_GAIN, PARENT_WON, Row, describe_idle, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
@@ -128,6 +128,8 @@ def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -
             )
     if seen.no_gain:
         yield "Final model", f"is the average: {NO_GAIN}"
+    if seen.keeps_parent:
+        yield "Final model", f"is the parent: {PARENT_WON}"
     yield from seal_rows(seen.withheld, seen.cut_short)
 
 

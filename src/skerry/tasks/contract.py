@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from skerry.data.nested import leaves
 from skerry.errors import BadInput
-from skerry.formats.lineage import Predicts
+from skerry.formats.lineage import MAY_MISS, Predicts
 from skerry.formats.roles import Weights
 
 
@@ -100,6 +100,7 @@ class Contract:
         split: from a batch to `(inputs, targets)`. The inputs are a tensor, a tuple of arguments or a dict of keywords.
         outputs: from what the model returns to the logits or quantities.
         weights: from patterns of parameters' names, in which * stands for any text, to their `Weights`.
+        may_miss: the share of the fleet's rows whose sites may miss the end of the run before `verify` fails it.
     """
 
     predicts: Classes | Flags | Quantities | Other | None = None
@@ -107,12 +108,15 @@ class Contract:
     split: Callable[[Any], tuple[Any, Tensor] | None] = targets_last
     outputs: Callable[[Any], Tensor] | None = None
     weights: Mapping[str, Weights] = field(default_factory=dict, hash=False)
+    may_miss: float = MAY_MISS
 
     def __post_init__(self) -> None:
         if not isinstance(self.predicts, _Predictions | None):
             raise TypeError("predicts must be skerry.Classes(), Flags(), Quantities() or Other(), with the parentheses")
         if not (callable(self.split) and (self.outputs is None or callable(self.outputs))):
             raise TypeError("split and outputs must be functions, such as split=lambda batch: (batch[0], batch[1])")
+        if not (isinstance(self.may_miss, int | float) and 0 <= self.may_miss <= 0.5):
+            raise TypeError("may_miss must be a share from 0 to 0.5, such as 0.25")
         pairs = self.weights.items() if isinstance(self.weights, Mapping) else [(None, None)]
         if not all(isinstance(pattern, str) and isinstance(each, Weights) for pattern, each in pairs):
             raise TypeError('weights must be a dict, such as weights={"*.frequency": skerry.Weights(rate=0.3)}')

@@ -220,7 +220,7 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
     with random_state_kept(), modes_kept(model):
         check_modes_keep_weights(build_seeded(task, 0))
         form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
-        form = replace(form, predicts=task.kind or "open", outputs=task.contract.names)
+        form = replace(form, predicts=task.kind or "open", outputs=task.contract.names, may_miss=task.contract.may_miss)
     load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 

@@ -32,7 +32,7 @@ def keep_evidence(bundle: Bundle, sets: Sequence[Judged], candidate: State | Non
 def kept_evidence(bundle: Bundle, final: Manifest) -> bytes:
     """Empty if the site has not judged this model."""
     with suppress(OSError):
-        key = final.model_digest if final.corrections else "average"
+        key = "average" if final.is_average else final.model_digest
         return bytes.fromhex((_record(bundle).read() or {}).get(key, ""))
     return b""
 

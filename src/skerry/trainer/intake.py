@@ -70,8 +70,7 @@ class Intake:
                     self._check_loop(sample)
             rows = batch if self._is_loop or isinstance(batch, Exception) else batch[1]
             if rows is not None and not isinstance(rows, Exception):
-                self._trainee.classes.see(rows, objective := self._far.targets.meaning())
-                self._trainee.class_means.see(rows, objective)
+                self._trainee.classes.see(rows, self._far.targets.meaning())
             yield batch
 
     def measure(self, batches: Iterator[Any]) -> None:

@@ -48,7 +48,6 @@ from skerry.trainer.initial import initial_weights
 from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.own_loop import OwnLoop
-from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
@@ -84,8 +83,6 @@ class Run(Recording):
         self._effort = Effort(bundle.plan, trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
         self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loop)
-        self._own_score = OwnScore(bundle, trainee.model)
-        trainee.own_scores = lambda: self._own_score.at(trainee.steps, trainee.mixer.age)
         self._pid = os.getpid()
         self._buffers = BufferUndo(trainee.model, [each.name for each in bundle.plan.layout.tensors if each.changes])
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
@@ -167,7 +164,6 @@ class Run(Recording):
         """For `skerry node`, whose batches come from a function of their number."""
         self._source.loop = None
         self._source.take_gradients(gradients)
-        self._own_score.take_task(gradients)
         self._optimizers.constraints.weights = []
 
     def await_rows(self, count: Callable[[], int]) -> bool:
@@ -233,7 +229,6 @@ class Run(Recording):
         self._source.take_gradients(loop.gradients)
         self.record_problem(loop.warning)
         self._source.check_loss(self.record_problem)
-        self._own_score.take_task(loop.gradients)
         if not self._has_begun:
             self._weigh(loop.rows)
             self._check_rows()
@@ -392,7 +387,6 @@ class Run(Recording):
                 self._link.emit("started_over", from_steps=self.steps)
                 self._go_back_to(None)
             self._follow_mixer()
-            self._own_score.look(self.progress, self._trainee.steps, self._trainee.mixer.age)
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
 

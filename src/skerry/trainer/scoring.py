@@ -180,7 +180,7 @@ def _judged(bundle: Bundle, task: Task, manifest: Manifest, *, withholds: bool) 
     model = convert(
         _as_trained(bundle, task), msgspec.structs.replace(plan.layout.plain, inherited=plan.layout.inherited)
     )
-    shipped = "final" if manifest.corrections and manifest.average_digest else "average"
+    shipped = "final" if manifest.average_digest and not manifest.is_average else "average"
     states = {
         name: read_state(path) for name, path in {"average": bundle.average_path, shipped: bundle.final_path}.items()
     }

@@ -14,16 +14,14 @@ from torch.optim.lr_scheduler import LRScheduler
 from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
-from skerry.formats.class_means import affordable_classes
 from skerry.formats.manifest import FULL_TRAINING
 from skerry.formats.plan import Plan
-from skerry.formats.traces import Meeting, OwnScores
+from skerry.formats.traces import Meeting
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.resting import Unmoved
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.shocks import Shocks
-from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
@@ -85,7 +83,6 @@ class Trainee:
         )
         self.batch_rows: int | None = None  # of a user's loop
         self.classes = ClassCounter()
-        self.class_means = ClassMeans(plan.training.least_rows, _recorded_classes(plan))
         self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra, self.frozen = dict(extra), Frozen(model, plan.layout)
@@ -93,7 +90,6 @@ class Trainee:
         self._devices = _devices(model)
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
-        self.own_scores: Callable[[], OwnScores | None] = lambda: None
         self.suits: Callable[[Scales], bool] = lambda _: False  # whether its readings do
         self.is_barred: bool | None = None  # as in its status
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
@@ -174,8 +170,7 @@ class Trainee:
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         unmoved = self.unmoved.encode()
-        label = replace(label, left_out=self.left_out.rows, unmoved=unmoved, own_scores=self.own_scores())
-        label = replace(label, class_means=self.class_means.encoded(mixer.scales.of_batches, self.rows))
+        label = replace(label, left_out=self.left_out.rows, unmoved=unmoved)
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "built": self._built.record,
@@ -300,11 +295,10 @@ class Trainee:
         self.mixer.on_mix = self._meet
         if plan.align:
             self.mixer.classes = lambda: self.classes.shares
-            self.mixer.own_scores = lambda: self.own_scores()
 
     def _meet(self, number: int, greeting: Greeting) -> None:
         if (peer := partner(self._plan, number, self._profile.site)) is not None:
-            self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes, greeting.own_scores)
+            self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         self._peers, self._met = checkpoint.label.peers | self._peers, checkpoint.label.met | self._met
@@ -341,7 +335,7 @@ class Trainee:
     def _readings(self) -> list[Stateful]:
         """What has been learned of the data and the loss, which no rollback undoes."""
         scalers = (each for each in scalers_of(self.model) if isinstance(each, OutputScaler))
-        return [self.left_out, *scalers, self.classes, self.shocks, self.class_means]
+        return [self.left_out, *scalers, self.classes, self.shocks]
 
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}
@@ -351,10 +345,6 @@ def _is_quorum(topology: Topology, site: int, peers: Collection[int]) -> bool:
     """Whether a site and these neighbours are a majority of its cell, and in a majority of cells."""
     cells, members = [topology.cell_of(each) for each in (site, *peers)], topology.members(site)
     return cells.count(cells[0]) >= majority(len(members)) and len(set(cells)) >= majority(len(topology.cells))
-
-
-def _recorded_classes(plan: Plan) -> int:
-    return affordable_classes(min(site.budget_bytes for site in plan.sites), plan.cells) if plan.align else 0
 
 
 def _devices(model: nn.Module) -> list[torch.device]:

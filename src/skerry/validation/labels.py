@@ -10,7 +10,7 @@ from torch import Tensor
 
 from skerry.data.batches import Data, row_count, take
 from skerry.data.devices import tolerated
-from skerry.tasks.objective import Objective
+from skerry.tasks.objective import Objective, are_known
 from skerry.validation.reading import FIRST_LOOK
 
 READING_S = 30.0  # after which a Dataset's own code is too slow to read all rows
@@ -20,13 +20,14 @@ MOST_LABELS, BATCH_ROWS = 256, 256
 class Labels(NamedTuple):
     values: NDArray[Any]  # a line for each row, with zeros for one that cannot be used
     are_classes: bool
+    known: float = 1.0  # the share of the rows that have a target
 
 
 def stated_labels(data: Data, objective: Objective) -> Labels | None:
     """None without a `split`, and for targets that are many, differ in length or are slow to read."""
     if not (objective.kind and objective.contract.has_split):
         return None
-    rows, began_s, values = row_count(data), time.monotonic(), None
+    rows, began_s, values, unknown = row_count(data), time.monotonic(), None, 0
     with tolerated():
         for some in torch.split(torch.arange(rows), BATCH_ROWS):
             if time.monotonic() - began_s > READING_S * max(FIRST_LOOK, int(some[0]) / rows):
@@ -35,8 +36,9 @@ def stated_labels(data: Data, objective: Objective) -> Labels | None:
                 if lines.shape[1] > MOST_LABELS:
                     return None
                 values = torch.zeros(rows, lines.shape[1]) if values is None else values
+                unknown += int((~are_known(lines).any(1)).sum())
                 values[indexes] = lines.float().nan_to_num(0, 0, 0).reshape(len(indexes), values.shape[1])
-        return None if values is None else Labels(values.numpy(), objective.kind == "classes")
+        return None if values is None else Labels(values.numpy(), objective.kind == "classes", 1 - unknown / rows)
     return None
 
 

@@ -121,7 +121,9 @@ class Withholding:
         new = int((before == NEW).sum())
         if new < min(FEWEST_NEW, LEAST_NEW * reader.rows):
             before[before == NEW] = TRAINS
-        rules = Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, usable)
+        rules = Rules(
+            self.site.count, tuple(seed), self.least_rows, self.withhold, usable * (labels.known if labels else 1)
+        )
         uses = draw(structure, before, rules)
         copies = old.copies if old and (is_ours or self.has_trained) else ""
         if self.checks_copies and not self.withhold and (new == reader.rows or not (is_ours or self.has_trained)):

@@ -11,7 +11,8 @@ from skerry.formats.layout import Layout
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.tensors.files import read_manifest, read_state
-from skerry.tensors.state import State, tensors_digest
+from skerry.tensors.scales import fold
+from skerry.tensors.state import State, state_digest, tensors_digest
 from skerry.verify.correction import corrected, name_of
 from skerry.verify.units import as_averaged
 from skerry.verify.verdict import Check, judged, listed, unchecked
@@ -38,7 +39,12 @@ def open_model(path: Path, plan: Plan | None) -> tuple[Check, Model | None]:
 
 
 def check_correction(
-    checks: list[Check], plan: Plan, final: Model, path: Path, chunks_named: Callable[[str], list[bytes] | None]
+    checks: list[Check],
+    plan: Plan,
+    final: Model,
+    path: Path,
+    initial_path: Path,
+    chunks_named: Callable[[str], list[bytes] | None],
 ) -> Model | None:
     """Adds its check, and returns the model that should be the contributions' average. `path` is the average's."""
     manifest = final.manifest
@@ -46,13 +52,15 @@ def check_correction(
         return final
     if not path.is_file():
         checks.append(unchecked(1, "correction", f"{path} is missing"))
-        return None if manifest.corrections else final
+        return final if manifest.is_average else None
     check, average = open_model(path, plan)
     if average is None or not _is_average_of(average.manifest, manifest):
         problem = check.detail if average is None else "it is not the average that the final model names"
         checks.append(judged(1, "correction", [f"{path.name}: {problem}"], ""))
         return None
-    if not manifest.corrections:
+    if manifest.keeps_parent:
+        checks.append(_check_parent(plan, final, initial_path))
+    elif not manifest.corrections:
         checks.append(judged(1, "correction", [], "none was sealed, and the final model is the average"))
     elif (chunks := chunks_named(name := manifest.corrections[0].id)) is None:
         checks.append(unchecked(1, "correction", "its bytes are not here"))
@@ -62,6 +70,15 @@ def check_correction(
         detail = f"the final model is the average plus {name[:12]}, decoded anew"
         checks.append(judged(1, "correction", problems, detail))
     return average
+
+
+def _check_parent(plan: Plan, final: Model, path: Path) -> Check:
+    if not path.is_file():
+        return unchecked(1, "correction", f"the initial weights, {path}, are missing")
+    is_initial = tensors_digest(initial := read_state(path)) == plan.initial_digest
+    is_initial &= state_digest(plan.layout.plain, fold(plan.layout, initial)[0]) == final.manifest.model_digest
+    problems = ["the seal kept the parent, but the final model is not the one that the run started from"]
+    return judged(1, "correction", problems * (not is_initial), "none was sealed, and the final model is the parent")
 
 
 def _is_average_of(average: Manifest, final: Manifest) -> bool:
@@ -96,7 +113,7 @@ def _file_problems(manifest: Manifest, state: State) -> Iterator[str]:
         yield "the manifest has no contributors, or one without weight"
     if not all(re.fullmatch("[0-9a-f]{64}", entry.digest) for entry in manifest.contributors):
         yield "the manifest has a contributor without a digest"
-    if manifest.average_digest and not manifest.corrections and manifest.average_digest != manifest.model_digest:
+    if manifest.average_digest and manifest.is_average and manifest.average_digest != manifest.model_digest:
         yield "the manifest lists no correction, and yet the model is not the average"
     if manifest.average_digest and not re.fullmatch("([0-9a-f]{64})?", "".join(c.id for c in manifest.corrections)):
         yield "the manifest does not name one correction"

@@ -66,6 +66,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     cut_short: str | None = None  # what ended aligning early
     is_falling: bool = False  # the loss still fell when aligning ended
     is_idle: bool = False  # whole passes learned nothing
+    keeps_parent: bool = False
     withheld: WithheldScores | None = None
     scorecard: Scorecard | None = None
     average_score: dict[str, Any] = {}  # as `score` is the final model's, on the fleet's held-out rows
@@ -184,6 +185,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         cut_short=manifest.cut_short if manifest else None,
         is_falling=bool(manifest and manifest.is_falling),
         is_idle=bool(manifest and manifest.is_idle),
+        keeps_parent=bool(manifest and manifest.keeps_parent),
         withheld=withheld_scores(plan, manifest, (site.snapshot for site in run.sites)),
         scorecard=scorecard_of(plan, manifest, (site.snapshot for site in run.sites)),
         average_score=average_score,

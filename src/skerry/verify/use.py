@@ -16,6 +16,7 @@ from skerry.verify.wording import (
     describe_fallback,
     describe_idle,
     describe_parent,
+    describe_unheard,
     describe_withheld,
     doubts,
     notes_on_keeping,
@@ -60,6 +61,8 @@ def use_checks(
         checks.append(judged(USE, "judged", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
         checks.append(unchecked(USE, "judged", "; ".join(withheld.unchecked)))
+    if manifest.unheard:
+        checks.append(judged(USE, "heard", [describe_unheard(manifest.unheard, manifest.form)], ""))
     if share := (heldout or {}).get(BREACH):
         problem = (
             f"the task's project(model) would move a tensor by {share:.1%} of its norm: the average of the sites' "

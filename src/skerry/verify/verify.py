@@ -114,7 +114,7 @@ def _verify_rehearsal(run: RunRecord) -> Verdict:
     manifest, holders = model.manifest, dict[str, list[str]]()
     databases = (StateFolder(site.folder / STATE_DIR).piece_db for site in run.finished)
     chunks_named = partial(stored_chunks, databases, run.plan.layout)
-    average = check_correction(checks, run.plan, model, average_path, chunks_named)
+    average = check_correction(checks, run.plan, model, average_path, run.folder / record.INITIAL_FILE, chunks_named)
     checks.append(promises.manifest_matches_events(run, manifest))
     try:
         sums = sum_stored(run.folder / SITES_DIR, run.plan, manifest)
@@ -152,7 +152,8 @@ def _verify_fetched(folder: FetchedFolder, is_mend_accepted: bool) -> Verdict:
     if model is None:
         return _verdict("fetched", [check], None)
     checks = [check, *_unfinished(model)]
-    if average := check_correction(checks, plan, model, folder.average_path, lambda _: folder.correction()):
+    paths = folder.average_path, folder.initial_path
+    if average := check_correction(checks, plan, model, *paths, lambda _: folder.correction()):
         checks.append(_check_audit(folder, plan, average))
     checks += promises.from_reports(plan, model.manifest, [snapshot.site for snapshot in snapshots.values()])
     gaps = {site.name: "no answer to `fetch`" for site in plan.sites if site.name not in snapshots}

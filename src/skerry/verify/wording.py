@@ -7,13 +7,15 @@ from msgspec.structs import replace
 from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
 from skerry.formats.hits import MOST_FLAGS
-from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.lineage import Form
+from skerry.formats.manifest import Correction, Manifest, Unheard
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.tally import MOST_CLASSES
 
 Row = tuple[str, str]
 NOT_JUDGED, UNCHECKED = "Not judged", "Unchecked"
+PARENT_WON = "no model of this run showed a gain over it"
 NO_GAIN = "no correction showed a gain over it on withheld rows"
 
 
@@ -63,14 +65,28 @@ def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldS
 
 
 def notes_on_keeping(manifest: Manifest) -> list[str]:
-    """Why the seal kept the average, if nothing had cut aligning short."""
+    """Why the seal kept the parent, or the average if nothing had cut aligning short."""
+    if manifest.keeps_parent:
+        return [f"The final model is the parent: {PARENT_WON}."]
     return [f"The final model is the average: {NO_GAIN}."] if manifest.has_no_gain else []
 
 
 def describe_fallback(manifest: Manifest) -> str:
-    why = "it is only the average, and no score shows that aligning was of no use: "
+    model = "parent" if manifest.keeps_parent else "average"
+    why = f"it is only the {model}, and no score shows that aligning was of no use: "
     why += manifest.cut_short or "aligning gave no result"
     return why + ". `skerry fetch` also brings the refused model, for you to try" * bool(manifest.refused)
+
+
+def describe_unheard(unheard: Unheard, form: Form) -> str:
+    names = [form.outputs[each] if each < len(form.outputs) else str(each) for each in unheard.classes]
+    why = f"Only they have class {list_names(names)}"
+    if unheard.share > form.may_miss:
+        why = f"The task's contract has may_miss={form.may_miss:g}" + f". {why}" * bool(names)
+    return (
+        f"sites with {unheard.share:.0%} of the weight missed the last passes and did not score the result, so nobody "
+        f"knows how well the model serves them. {why}. Score the model on their rows before you use it"
+    )
 
 
 def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:

@@ -8,8 +8,9 @@ import torch
 from torch import nn
 
 from skerry.formats.class_shares import encode_shares
+from skerry.formats.manifest import Record
 from skerry.learning.align.absent_classes import loss_without_the_absent
-from skerry.merge.holding import Stakes
+from skerry.merge.holding import Waits
 from skerry.tasks.objective import Objective
 
 
@@ -41,6 +42,6 @@ def test_other_losses_and_classes_that_share_their_records_are_left_alone(object
 
 def test_only_classes_that_the_absent_have_most_of_count():
     counts = np.array([[4.0, 2, 1, 1], [4, 2, 2, 0], [0, 2, 6, 0]])
-    classes = {site: encode_shares(each / 8) for site, each in enumerate(counts)}
-    stakes = Stakes(SimpleNamespace(duration_s=3600), dict.fromkeys(classes, 1000), classes)
+    records = [Record(site, b"", 1000, 1, classes=encode_shares(each / 8)) for site, each in enumerate(counts)]
+    stakes = Waits(SimpleNamespace(duration_s=3600), records, 0.1)
     assert [stakes.present(away) for away in ([], [1], [0], [7])] == [(), (), ((3, 0.0),), ()]

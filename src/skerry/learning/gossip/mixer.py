@@ -20,7 +20,6 @@ from torch import nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
-from skerry.formats.traces import OwnScores
 from skerry.learning import coding
 from skerry.learning.coding import BadTurn, decode
 from skerry.learning.core import Core
@@ -61,7 +60,6 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     classes: bytes = b""  # the site's own, for a seal from which it may be missing
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
-    own_scores: OwnScores | None = None  # for the seal, like `classes`
     scaled_by: bytes = b""  # the digest of its scales. The last two are mostly empty, and then left off
     resting: bytes = b""
 
@@ -128,7 +126,6 @@ class Mixer:
         self.on_mix: Callable[[int, Greeting], None] = lambda round, peer: None
         self.pass_suspicion: str | None = None  # for the trainer to set, from its aligner
         self.classes: Callable[[], bytes] = bytes
-        self.own_scores: Callable[[], OwnScores | None] = lambda: None
 
     def weigh(self, rows: float) -> None:
         """Before its first exchange of this start."""
@@ -343,10 +340,7 @@ class Mixer:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
         greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
-        own_scores = None if round is None else self.own_scores()
-        greeting = replace(
-            greeting, own_scores=own_scores, scaled_by=self.scales.digest, resting=self._resting.encode()
-        )
+        greeting = replace(greeting, scaled_by=self.scales.digest, resting=self._resting.encode())
         return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
 
     def _compare(self, peer: Greeting) -> bool:

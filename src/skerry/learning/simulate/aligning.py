@@ -23,7 +23,7 @@ from skerry.merge.align.log import MISSED_PASSES
 from skerry.merge.holding import spare_s
 from skerry.merge.seal.canvass import added
 from skerry.merge.seal.hearing import Hearing
-from skerry.tasks.model import layout_of
+from skerry.tasks.model import layout_of, tensors_of
 from skerry.tensors.addends import add
 from skerry.whole.contradiction import Finding, Fit, contradicting, is_doubtful
 
@@ -48,6 +48,9 @@ def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Fig
     losses = {name: sums.scores(model).get("loss", 0.0) for name, model in models.items() if model}
     figures |= {f"left_out_{site}": each.left_out for site, each in run.records.items() if each.left_out}
     final = run.own.corrected(candidates[sealed] if sealed < len(candidates) else [])
+    if setup.trial.init_from and layout_of(setup.initial).inheritance.is_same_model:
+        figures["keeps_parent"] = keeps_parent = heard[sealed if sealed < len(heard) else 0].prefers_parent
+        final = tensors_of(setup.initial) if keeps_parent else final
     return final, figures | {"candidate": sealed, "adjusts": adjusts} | losses
 
 
@@ -88,7 +91,7 @@ class _Run:
         setup, records = self._setup, self._contributions
         said = added(self.each(Members.judged, correction, records=self.records, adjusts=adjusts))
         finishers = [site for site in records if self._deaths.get(site, 1) > FINISHED]
-        return Hearing(setup.regions, records, finishers, said, setup.metric, gossips=setup.gossip.rounds > 0)
+        return Hearing(self._trial.sites, records, finishers, said, setup.metric, setup.may_miss)
 
     def sketched_turns(self) -> Aligned:
         plan, course, cells = self.own.plan, Course(), len(self._setup.cells)

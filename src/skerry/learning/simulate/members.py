@@ -1,6 +1,7 @@
 """One worker's sites in sketched passes and in the seal, with the shipped aligner."""
 
 import copy
+import dataclasses
 import random
 from collections.abc import Collection, Container, Mapping, Sequence
 from functools import partial
@@ -180,7 +181,7 @@ class Members:
             return judging.by_task(gradients)
         maker = Maker(judging.site.index, layout, lambda: copy.deepcopy(parent), lambda: Path(self._trial.init_from))
         states = {"final": self._average, **judging.states, "parent": state_of(parent)}
-        sums = judging.by_task(gradients)
+        sums = dataclasses.replace(judging, states=states).by_task(gradients)
         return add_made_rows(sums, maker, self._model, gradients, states)
 
     def _gradients(self, site: SiteInfo) -> TaskGradients:

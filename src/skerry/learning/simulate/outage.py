@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from skerry.formats.manifest import Record
 from skerry.learning.simulate.trial import Setup
-from skerry.merge.holding import Stakes
+from skerry.merge.holding import Waits
 from skerry.merge.visits.course import MOST_SHARE
 
 
@@ -13,8 +13,7 @@ class Outage:
         assert setup.align
         self._settings, sites = setup.trial.whole, setup.trial.sites
         self._sites = set(range(sites - round(self._settings.away * sites), sites))
-        weights = {site: each.weight for site, each in records.items()}
-        self.stakes = Stakes(setup.align, weights, {site: each.classes for site, each in records.items()})
+        self.stakes = Waits(setup.align, records.values(), setup.may_miss)
         self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
         self._is_over = False  # for good, though the progress may go back
 

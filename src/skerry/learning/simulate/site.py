@@ -1,7 +1,6 @@
 """One simulated site: its rows, its training, its gossip and its faults."""
 
 import copy
-import math
 import random
 from collections.abc import Iterable
 from functools import partial
@@ -14,24 +13,19 @@ from torch import nn
 from skerry.data.batches import Data, for_model, row_count, shuffled
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.manifest import Record
-from skerry.formats.traces import OwnScores
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.gradient_mean import GradientMean
 from skerry.learning.optimizer import FleetSGD
-from skerry.learning.own_points import own_batches, own_points
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import Unmoved
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
-from skerry.learning.statistics.class_means import ClassMeans
 from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
-from skerry.tasks.scoring import evaluating
-from skerry.tensors.scales import Floats
 from skerry.validation.labels import stated_labels
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
@@ -63,7 +57,6 @@ class Site:
         self._steps, self._step = round(steps * trial.slowest ** self.random.random()), 0
         shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
         self._goes_down, self._is_cut_off, self._gets_wiped = (self.random.random() < share for share in shares)
-        self._class_means = ClassMeans(setup.training.least_rows, setup.recorded_classes)
         self._start(0.0)
 
     def train_until(self, progress: float) -> None:
@@ -94,10 +87,7 @@ class Site:
         record = Record(self.info.index, b"", self.weight, self._step, unmoved=self._unmoved.encode())
         if not (self.weight and self.setup.trial.has_absences):
             return record
-        means = self._class_means.encoded(self._scales_of, self.rows)
-        return replace(
-            record, classes=classes_of(self.data, self.objective), own_scores=self._own_scores(), class_means=means
-        )
+        return replace(record, classes=classes_of(self.data, self.objective))
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""
@@ -107,21 +97,6 @@ class Site:
             return None
         self.sent_bytes += len(said)
         return None if self.random.random() < self.setup.trial.faults.lost else said
-
-    def _scales_of(self, place: int) -> Floats | None:
-        """The panel of a simulated fleet has no batches' columns, so the first site's stand in."""
-        columns = self.setup.first_readings.columns.get(place)
-        return columns.measures.usual.scales() if columns else None
-
-    def _own_scores(self) -> OwnScores:
-        setup, task = self.setup, self.setup.task
-        gradients = None if setup.trial.own_loop else setup.gradients(self.model, setup.data(self.info), self.info)
-        withheld = gradients.judging_rows if gradients else None
-        heldout = task.site_heldout(self.info) if task.has_site_heldout else None
-        with evaluating(self.model):
-            sets = (own_batches(each, setup.training) for each in (withheld, heldout))
-            points = [own_points(self.objective, self.model, each, setup.training) for each in sets]
-        return OwnScores(*(min(100, math.ceil(each)) for each in points))
 
     def _update(self, progress: float) -> None:
         if self._update_batches == 1 or isinstance(self.recipe, OwnLoop):
@@ -136,7 +111,6 @@ class Site:
 
     def _next_batch(self) -> Any:
         readings_of(self.model).is_far = self._readings.see(self.objective.readings(batch := next(self._batches)))
-        self._class_means.see(batch, self.objective)
         return for_model(batch, self.model)
 
     def _start(self, progress: float) -> None:

@@ -1,6 +1,5 @@
 """The settings of one simulated run, and what all of its sites derive from them."""
 
-import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -19,7 +18,6 @@ from skerry.data.sampling import sample_of
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
-from skerry.formats.class_means import affordable_classes
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
@@ -190,19 +188,8 @@ class Setup:
         return {record.unmoved for record in self.records.values()}
 
     @property
-    def regions(self) -> list[str]:
-        return [site.region for site in self.real.plan.sites] if self.real else [""] * self.trial.sites
-
-    @property
-    def recorded_classes(self) -> int:
-        """Whose means a site records. They matter only if some site is to die."""
-        budgets = [site.budget_bytes for site in self.real.plan.sites] if self.real else []
-        budget_bytes = min(budgets, default=int(self.trial.budget * layout_of(self.initial).model_bytes))
-        return affordable_classes(budget_bytes or sys.maxsize, self.cells) if self.trial.align.dead else 0
-
-    @cached_property
-    def first_readings(self) -> Readings:
-        return self.readings(self.data(self.info(0)))
+    def may_miss(self) -> float:
+        return self.task.contract.may_miss
 
     def readings(self, data: Data) -> Readings:
         sample = islice(shuffled(data, min(MEASURED_ROWS, row_count(data)), [0]), 1)
@@ -249,8 +236,7 @@ class Setup:
     def training_digest(self) -> str:
         fields = {name: value for name, value in msgspec.to_builtins(self.trial).items() if name not in NOT_TRAINING}
         rounds = self.trial.gossip if self.trial.method == "server" else self.gossip
-        recorded = self.trial.has_absences, self.recorded_classes
-        return blake3(msgspec.json.encode([fields, rounds, self.commit_bits, recorded])).hexdigest(8)
+        return blake3(msgspec.json.encode([fields, rounds, self.commit_bits, self.trial.has_absences])).hexdigest(8)
 
 
 def following(real: RealRun) -> Trial:

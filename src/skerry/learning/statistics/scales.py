@@ -116,14 +116,6 @@ class FleetScales:
         has_rounds = self._gossip.rounds >= AMPLE_ROUNDS and not self._has_ended_early
         return has_rounds and self.has_raw_readings and not self.own.kept
 
-    def of_batches(self, place: int) -> Floats | None:
-        """The fleet's scales for the columns of a tensor in the batches. None if other sites may have others."""
-        if (columns := self._readings.columns.get(place)) is None:
-            return None
-        if len(voters := self._panel.voters()) >= LEAST_JUDGES:
-            return pooled(voters, str(place), columns.size).scales()
-        return own if is_identity(own := columns.measures.usual.scales()) else None
-
     def notes(self) -> list[str]:
         """They reach the observer, so they quote no value."""
         shares = {

@@ -1,7 +1,7 @@
 """What a member says for itself in each round of its turn, and what the root makes of all that members said."""
 
 import math
-from collections.abc import Callable, Collection, Container, Iterable
+from collections.abc import Callable, Collection, Container
 from functools import partial
 
 from msgspec.structs import replace
@@ -100,7 +100,7 @@ class Part:
             heard_at = max(heard_at, self._context.health.down_since.get(site, heard_at))
         return heard_at + min(REBOOT_S, schedule.duration_s - schedule.expected_s)
 
-    def hold_s(self, away: Collection[int], so_far_s: float = 0, among: Iterable[int] = ()) -> float:
+    def hold_s(self, away: Collection[int], so_far_s: float = 0, among: Collection[int] = ()) -> float:
         """For how much longer the passes may be held for these sites."""
         if self.is_closing or not away:
             return 0.0

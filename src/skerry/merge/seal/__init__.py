@@ -3,7 +3,6 @@
     stage      says when this site takes a turn at proposing, and learns the decision
     proposer   one attempt: gathers candidates, has them judged, and gets the verdict accepted
     verdict    the pure function that says whether a candidate ships
-    likeness   how far an absent site's rows are like the judges'
     hearing    what is known of each site for the verdict, in a real fleet or a simulated one
     value      the value that is proposed
     canvass    puts one request to every cell, through a relay in each

@@ -15,7 +15,7 @@ from skerry.formats.messages import Assess, Assessment, Survey
 from skerry.formats.traces import Trace, Traces
 from skerry.formats.withheld import LACKS, UNREAD, Withheld
 from skerry.merge.chunks import Chunks
-from skerry.merge.learner import RETIRED, Gossiped, Learner
+from skerry.merge.learner import Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.bars import Bars
 from skerry.merge.seal.hearing import testimony
@@ -143,7 +143,6 @@ class Assessor:
     async def _find_traces(self) -> Traces:
         """What other sites have put into the average: through gossip, or through the model that the run began with."""
         plan, weights, parent = self._context.plan, self._weights, dict(await self._learner.inherited())
-        retired = parent.pop(RETIRED, 0)
         stayed = {site: each for site, each in parent.items() if site < len(weights) and weights[site]}
         growth = sum(weights[site] for site in stayed) / sum(stayed.values()) if stayed else 1
         gossiped = Gossiped()
@@ -151,14 +150,14 @@ class Assessor:
             gossiped = await self._learner.gossiped(1.0)
         elif 0 in weights:
             gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / plan.cutoff_s)
-        gone = {site: Trace(name=each.name, region=each.region) for site, each in gossiped.gone.items()}
+        gone = {site: Trace(name=each.name) for site, each in gossiped.gone.items()}
         sites = {
             site: Trace(round(growth * parent.get(site, 0)), gossiped.met.get(site)) | gone.get(site, Trace())
             for site in sorted({*gossiped.met, *gone, *parent})
             if site >= len(weights) or not weights[site]
         }
         ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled
-        return Traces(sites, ages, round(growth * retired))
+        return Traces(sites, ages)
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)

@@ -1,13 +1,14 @@
 """From what the sites have said of one candidate to the verdict on it. The learning simulator goes this way too."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Assessment
 from skerry.formats.score import Metric
-from skerry.formats.traces import OwnScores, Trace, Traces
+from skerry.formats.traces import Traces
 from skerry.formats.withheld import Withheld
-from skerry.merge.seal.verdict import Standing, verdict
+from skerry.merge.seal.verdict import UNSCORED, Turnout, Verdict, prefers_parent, verdict
+from skerry.merge.stakes import Stake, Stakes
 
 
 def testimony(site: int, sums: Withheld | None) -> Assessment:
@@ -20,59 +21,56 @@ def testimony(site: int, sums: Withheld | None) -> Assessment:
         decliners=me * (not (has_scored or stands_in or is_unread)),
         unread=me * is_unread,
         stand_ins=me * stands_in,
+        barred=me * bool(sums and not sums.sites),  # see `Withheld.only_lines`
     )
 
 
 class Hearing:
-    """`regions` has each site's of the plan, and `finishers` were in the candidate's last passes."""
+    """Among so many `sites` of the plan. `finishers` were in the candidate's last passes."""
 
     def __init__(
         self,
-        regions: Sequence[str],
+        sites: int,
         records: Mapping[int, Record],
         finishers: Collection[int],
         assessment: Assessment,
         metric: Metric | None,
-        *,
-        gossips: bool,
+        may_miss: float,
     ) -> None:
-        self._regions, self._records, self.assessment = regions, records, assessment
-        self._weights = weights = [records[site].weight if site in records else 0 for site in range(len(regions))]
-        self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
-        self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
-        self._scorers -= (mistaken := self.sums.of_another_kind)
-        self.weight = sum(weights[site] for site in self._scorers)
-        decliners = {*assessment.decliners, *assessment.stand_ins, *mistaken} - self._scorers - {*assessment.unread}
-        self.declined = sum(weights[site] for site in decliners)
-        standings = self._standings({*finishers}, gossips)
-        self.verdict = verdict(self.sums, metric, [*standings.values()], self._traces.retired)
-        answered = (self._scorers | decliners) - {*assessment.unread}
-        self.missing = [  # the sites that have shaped the average, and may yet add a score
-            site
-            for site, each in standings.items()
-            if site < len(weights) and site not in answered and (each.weight or each.traced or each.rows)
-        ]
-
-    def _standings(self, finishers: set[int], gossips: bool) -> dict[int, Standing]:
-        """The sites that a salvage goes without come after the plan's."""
-        traced, unread, found = self._traces.weights(), {*self.assessment.unread}, {}
+        self._weights = weights = [records[site].weight if site in records else 0 for site in range(sites)]
+        self._metric = metric
+        self.assessment, self.sums = assessment, assessment.withheld or Withheld()
+        self._traces, unread = assessment.traces or Traces(), {*assessment.unread}
+        scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
+        scorers -= (mistaken := self.sums.of_another_kind)
+        decliners = {*assessment.decliners, *assessment.stand_ins, *mistaken} - scorers - unread
+        self.weight, self.declined = (sum(weights[site] for site in each) for each in (scorers, decliners))
+        stakes = self._stakes(records)
+        silent, answered = stakes.keys() - scorers, (scorers | decliners) - unread
+        awaited = sorted(site for site in stakes if site < sites and site not in answered)
         with_gaps = unread | {each.site for each in self.sums.gaps if each.lack != "finite"}
-        for site in sorted({*range(len(self._regions)), *traced}):
-            trace, record = self._traces.sites.get(site, Trace()), self._records.get(site)
-            said = trace.met or record
-            found[site] = Standing(
-                record.weight if record else 0,
-                site in self._scorers,
-                site in finishers,
-                classes=said.classes if said else b"",
-                region=self._regions[site] if site < len(self._regions) else trace.region or f"gone {site}",
-                rows=trace.met.rows if trace.met else 0,
-                traced=traced.get(site, 0),
-                own_scores=(said and said.own_scores) or OwnScores(),
-                has_gossiped=gossips,
-                is_unread=site in unread,
-                has_gap=site in with_gaps,
-                class_means=record.class_means if record else b"",
-                is_gone=site >= len(self._regions),
-            )
-        return found
+        turnout = Turnout(silent, silent.difference(finishers), awaited, with_gaps)
+        self.missing, self.verdict = awaited, Verdict(False, UNSCORED, is_open=True, is_unjudged=True)
+        if 2 * self.weight > sum(weights):
+            self.verdict = verdict(self.sums, metric, Stakes(stakes, may_miss), turnout)
+
+    @property
+    def winners_sums(self) -> Withheld:
+        return self.sums if self.verdict.ships else self.sums.without_candidate()
+
+    @property
+    def prefers_parent(self) -> bool:
+        """To the candidate if that has won, and else to the average."""
+        return self.verdict.trouble != UNSCORED and prefers_parent(self.winners_sums, self._metric)
+
+    def _stakes(self, records: Mapping[int, Record]) -> dict[int, Stake]:
+        """A site outside the average counts as far as gossip or the parent has put its knowledge there.
+
+        One that the passes have left out for wrong data does not count.
+        """
+        stakes = {site: Stake(each.weight, each.weight, each.classes) for site, each in records.items()}
+        for site, weight in self._traces.weights().items():
+            met = self._traces.sites[site].met
+            stakes.setdefault(site, Stake(weight, met.rows, met.classes) if met else Stake(weight, 0))
+        barred = {*self.assessment.barred}
+        return {site: each for site, each in stakes.items() if (each.weight or each.rows) and site not in barred}

@@ -32,12 +32,15 @@ class Findings(Hearing):
         self, context: Context, records: Mapping[int, Record], candidate: Candidate | None, assessment: Assessment
     ) -> None:
         plan, self._context, self.candidate = context.plan, context, candidate
-        regions, finishers = [site.region for site in plan.sites], candidate.finishers if candidate else ()
-        super().__init__(regions, records, finishers, assessment, plan.training.metric, gossips=plan.gossip.rounds > 0)
+        finishers = candidate.finishers if candidate else ()
+        super().__init__(len(plan.sites), records, finishers, assessment, plan.training.metric, plan.may_miss)
 
     def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
-        plan, shipped = self._context.plan, self.candidate if self.verdict.ships else None
-        names, sums = [site.name for site in plan.sites], self.sums if shipped else self.sums.without_candidate()
+        plan = self._context.plan
+        keeps_parent = plan.layout.inheritance.is_same_model and self.prefers_parent
+        winner = self.candidate if self.verdict.ships else None
+        shipped, names = None if keeps_parent else winner, [site.name for site in plan.sites]
+        sums = self.sums.without_candidate().with_parent_final() if keeps_parent else self.winners_sums
         scores, card = pooled_report(sums, plan.training, names), scorecard(sums, plan.training, names)
         return Seal(
             shipped,
@@ -48,6 +51,9 @@ class Findings(Hearing):
             self.weight,
             self._absent(is_corrected=shipped is not None),
             scorecard=card.packed(scorecard_bytes(self._context)) if card else b"",
+            refused=winner if keeps_parent else None,
+            keeps_parent=keeps_parent,
+            unheard=self.verdict.unheard if self.candidate else None,
         )
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Course
 from skerry.formats.visits import VisitPlan
-from skerry.merge.holding import Stakes, spare_s
+from skerry.merge.holding import Waits, spare_s
 from skerry.merge.visits import course as rules
 
 LAGGING = 1.5  # usual visits
+LEAST_RETURN = 0.1  # of the weight
 
 
 def noted(course: Course, members: Iterable[int], ready: Iterable[int]) -> Course:
@@ -36,13 +37,13 @@ def dark(course: Course, members: Collection[int]) -> Course:
     return noted(noted(course, members, ()), members, ())
 
 
-def awaited(stakes: Stakes, course: Course) -> Collection[int]:
+def awaited(stakes: Waits, course: Course) -> Collection[int]:
     """Under churn many always miss one visit, so weight counts only from the second."""
     missed, away = (set(marked(each)).difference(marked(course.excused)) for each in (course.missed, course.away))
     return missed if stakes.has_own_classes(missed) else away
 
 
-def wait_s(plan: VisitPlan, stakes: Stakes, course: Course, left_s: float, ending_s: float) -> float:
+def wait_s(plan: VisitPlan, stakes: Waits, course: Course, left_s: float, ending_s: float) -> float:
     """`left_s` is until the deadline, and `ending_s` is the forecast for the result and the seal."""
     if not course.missed or rules.is_over(plan, course):
         return 0.0
@@ -68,18 +69,21 @@ def lagged(course: Course, took_s: float) -> tuple[Course, float]:
     return replace(course, held_s=course.held_s + held_s), took_s - held_s
 
 
-def held(stakes: Stakes, course: Course, took_s: float) -> Course:
+def held(stakes: Waits, course: Course, took_s: float) -> Course:
     """One absence is waited for once."""
     away = awaited(stakes, course)
     excused = [*marked(course.excused), *(away if stakes.wait_s(away, math.inf, math.inf, 0) else ())]
     return replace(course, held_s=course.held_s + took_s, excused=bitmap(excused))
 
 
-def made_up(plan: VisitPlan, stakes: Stakes, course: Course) -> Course:
-    """Classes that are back take the schedule back to where they left, since they need a high rate to be learned."""
-    share = stakes.own_share(marked(course.away))
-    kept = [each for each in course.untaught if each[0] <= share]
-    left_at = min((since for most, since in course.untaught if most > share), default=course.progress)
-    if share > max((most for most, _ in kept), default=0):
-        kept.append((share, left_at))
+def made_up(plan: VisitPlan, stakes: Waits, course: Course) -> Course:
+    """Sites that are back take the schedule back to where they left, since their rows need a high rate to be learned.
+
+    Some always come and go, so only a change by over a tenth of the weight counts, or by a class.
+    """
+    level = stakes.untaught(marked(course.away))
+    kept = [each for each in course.untaught if each[0] <= level + LEAST_RETURN]
+    left_at = min((since for most, since in course.untaught if most > level + LEAST_RETURN), default=course.progress)
+    if level > max((most for most, _ in kept), default=0) + LEAST_RETURN:
+        kept.append((level, left_at))
     return rules.set_back(plan, replace(course, untaught=tuple(kept)), left_at)
