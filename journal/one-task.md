@@ -65,6 +65,11 @@ A changed comment gives the fleet the same digests, steps and passes, and needs 
 ## What is left
 
 - A loop that `files` does not list may differ between sites on purpose, as by the path of its bundle. That gives a warning, and no failure.
-- A loop that has imported the task, and gets a new bundle before it calls `join`, passes for the new version. The manual says to stop it first.
 - A rehearsal runs the task where it lies, and has no version.
-- `target_range` is not part of the version, since the manual has operators add it at one site.
+
+## Two gaps that were closed later
+
+`target_range` was left out of the version at first, so that it could be added at one site. The other sites then went on training on the rows that it leaves out. It is now in the digest, if it is set.
+
+A loop that imported the task, and got a new bundle before it called `join`, passed for the new version. Python keeps no copy of what it has loaded. Cached bytecode may be missing or rewritten, and a
+hook would miss what was imported before skerry. So `join` refuses a program if one of the task's modules that it has loaded was written after the program began. A needless refusal costs one restart.

@@ -25,3 +25,15 @@ And its first run would still come before it knew. Starts while cut off could pa
 
 **Tests,** which ask for the ideal and are expected to fail: `test_a_spent_site_stays_within_its_cap_however_often_it_is_wiped`, `test_what_doctor_has_sent_outlives_the_disk`,
 `test_a_site_that_keeps_restarting_while_cut_off_and_is_then_wiped_forgets_no_more_than_the_margin` and `test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_bytes_again`.
+
+## Scrapes
+
+Answers to Prometheus were outside the meter. One every 15 s for 72 hours is about 35 MB, or 3.5% of Northwake's budget. A site cannot tell whether a caller is on its own network, so the fleet file says it, and the default is the safe one.
+
+| Who pays | Verdict |
+| --- | --- |
+| Upkeep, without a limit | A scraper on the site's own network would silently take passes |
+| The observer's allowance | `watch` and `status` would go blind |
+| **Half of the 1% that callers without a key may cost** | Chosen. It needs no new figure in the plan |
+
+Refusing each scrape would still cost a handshake, for ever. So a server whose share is spent moves to the loopback address.

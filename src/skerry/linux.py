@@ -50,6 +50,12 @@ def processor_s(pid: int) -> float:
     return 0.0
 
 
+def process_age_s() -> float:
+    """How long ago this process began."""
+    started_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - started_ticks / os.sysconf("SC_CLK_TCK")
+
+
 def uncontended_s() -> float:
     """A clock that stops while this thread waits for a processor, and runs while it waits for a device or a disk."""
     with suppress(OSError):

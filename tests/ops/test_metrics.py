@@ -1,11 +1,17 @@
+import asyncio
 import json
 import re
 import shutil
 import subprocess
+from contextlib import suppress
 from importlib import resources
+from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
+from skerry.budget.account import Account
+from skerry.budget.ledger import Ledger
+from skerry.daemon import metrics
 from skerry.daemon.metrics import SiteCollector
 from skerry.daemon.snapshot import Snapshot, TrainerStatus
 from skerry.formats.status import SiteStatus, Waiting
@@ -45,6 +51,41 @@ def test_a_counter_falls_neither_at_a_refund_nor_at_a_restart(tmp_path):
     high = {"gossip": 900, "strangers": 60}
     assert list(scrapes(snapshot(**high), snapshot(gossip=850))) == [high, high]
     assert list(scrapes(snapshot(), snapshot(gossip=950))) == [high, high | {"gossip": 950}]
+
+
+@pytest.mark.parametrize(("metered", "is_local"), [(True, False), (False, False), (True, True)])
+def test_scrapes_from_other_machines_are_charged_and_end_within_their_share(project, monkeypatch, metered, is_local):
+    project.fleet.write_text(project.fleet.read_text() + f"\n[metrics]\nmetered = {json.dumps(metered)}\n")
+    project.set(budget="10 MB")
+    project.provision()
+    bundle, events, sizes = project.bundle("north"), [], []
+    ledger = Ledger(bundle.plan.budget, budget_bytes := bundle.plan.sites[0].budget_bytes)
+    if not is_local:
+        monkeypatch.setattr(metrics, "_is_local", lambda *_: "metrics_failed" in events)
+
+    def scrape():
+        (target,) = json.loads(bundle.metrics_path.read_text())[0]["targets"]
+        with build_opener(ProxyHandler({})).open(f"http://{target}/metrics") as answer:
+            return len(answer.read())
+
+    async def run():
+        account = Account(ledger, None, None)
+        serving = asyncio.create_task(metrics.serve_metrics(bundle, snapshot, account, lambda e, **_: events.append(e)))
+        await asyncio.sleep(0)
+        with suppress(OSError):
+            while len(sizes) < 40:
+                sizes.append(await asyncio.to_thread(scrape))
+        while len(sizes) < 40 and events.count("metrics") < 2:
+            await asyncio.sleep(0.01)
+        assert await asyncio.to_thread(scrape)  # from this machine
+        serving.cancel()
+
+    asyncio.run(run())
+    if metered and not is_local:
+        assert 0 < sum(sizes) < ledger.spent <= 0.005 * budget_bytes
+        assert events == ["metrics", "metrics_failed", "metrics"]
+    else:
+        assert (len(sizes), ledger.spent) == (40, 0)
 
 
 def test_the_rules_use_only_metrics_that_sites_serve(tmp_path):

@@ -215,7 +215,6 @@ def test_a_site_whose_unlisted_loop_differs_does_not_train(project):
     assert not project.events("west", "trainer")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`join` sees the files, and not what was loaded")
 def test_a_loop_that_imported_the_task_before_its_new_bundle_came_does_not_train(project):
     project.add("training", "steps = 256")
     project.provision()
@@ -226,9 +225,9 @@ def test_a_loop_that_imported_the_task_before_its_new_bundle_came_does_not_train
     project.start("west", loop)
     wait_until(lambda: has_joined_or_left(project, "west"), "the loop")
     assert not project.events("west", "trainer")
+    assert "was replaced after this program began" in project.wait("west", status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digest covers only the task's files")
 def test_the_range_of_targets_is_part_of_the_version(project):
     project.provision()
     first = version(project)

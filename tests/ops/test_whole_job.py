@@ -13,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from safetensors.torch import load_file
 
 from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.merge.fitness import UNTRAINED
 from skerry.tensors.files import read_manifest
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.trainer.sites import wait_until
@@ -139,7 +140,7 @@ def test_a_stuck_merge_names_the_missing_sites_and_is_salvaged(project):
     assert "has finished" in skerry("fetch", project.observer, "--out", project.folder / "nothing", status=1)
     for name in ("north", "east"):
         project.stop(name)
-    steps = {name: project.status(name)["trainer"]["checkpoint_steps"] for name in SITES[:3]}
+    steps = {name: project.status(name)["trainer"]["checkpoint_steps"] for name in ("north", "east")}
 
     shutil.rmtree(project.site("west"))
     project.provision("--replace", "west")
@@ -152,7 +153,10 @@ def test_a_stuck_merge_names_the_missing_sites_and_is_salvaged(project):
     manifest = skerry_json("fetch", project.observer, "--out", result, "--audit", 1)["manifest"]
     assert manifest["run"] == "stuck-salvage"
     assert {contributor["site"]: contributor["steps"] for contributor in manifest["contributors"]} == steps
-    assert [excluded["site"] for excluded in manifest["excluded"]] == ["west"]
+    assert [(each["site"], each["reason"] == UNTRAINED) for each in manifest["excluded"]] == [
+        ("south", True),
+        ("west", False),
+    ]
     assert manifest["withheld"]["final"] > 85 and project.events("north", "turn")
     skerry("verify", result)
     assert not list(project.out.glob("sites/*/earlier/stuck/final.safetensors"))

@@ -181,7 +181,7 @@ class Daemon:
             tasks.spawn(disk.failure())
         tasks.spawn(DoctorUsage(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
         if self.bundle.settings.metrics:
-            tasks.spawn(serve_metrics(self.bundle, lambda: self._status_writer.latest, self.emit))
+            tasks.spawn(serve_metrics(self.bundle, lambda: self._status_writer.latest, self.site.account, self.emit))
         try:
             await race(self._outlast(site, beside), self._obey(told_to_stop), tasks.failure())
         except Exception as error:

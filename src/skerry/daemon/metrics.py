@@ -1,29 +1,43 @@
 """Prometheus metrics: a site's latest snapshot, which the server reads from a thread of its own."""
 
 import asyncio
+import socket
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import get_args
-from wsgiref.simple_server import WSGIServer
+from typing import Any, get_args
+from wsgiref.simple_server import WSGIRequestHandler
 
 import msgspec
-from prometheus_client import CollectorRegistry, start_http_server
+from prometheus_client import CollectorRegistry, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.exposition import ThreadingWSGIServer
 from prometheus_client.registry import Collector
 
+from skerry.budget.ledger import STRANGERS_SHARE
+from skerry.budget.meter import Meter, Purpose
 from skerry.daemon.snapshot import Snapshot, TrainerState
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_address
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.status import Phase, as_ordered
+from skerry.net.packets import IP_HEADER_BYTES, TCP_HEADER_BYTES
+from skerry.net.sockets.kernel import counters, ip_version, plain_address
 from skerry.storage.records import Record
 
+SCRAPES_SHARE = 0.5  # of what callers without a key may cost a site
+MOST_SCRAPE_BYTES = 12_000
+CLOSING_PACKETS = 2
+SPENT = (
+    "scrapes from other machines have used up their bytes, so only this machine is served from now on. "
+    "If they do not come over the uplink, set metered = false under [metrics]"
+)
 
-async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: Emit) -> None:
+
+async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], meter: Meter, emit: Emit) -> None:
     """Serves until cancelled. If the port is taken, as by another site on this machine, any free one will do.
 
     The address goes into the bundle, in the form that Prometheus reads for `file_sd_configs`.
@@ -31,28 +45,71 @@ async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: 
     assert bundle.settings.metrics
     registry = CollectorRegistry()
     registry.register(SiteCollector(bundle.plan, snapshot, bundle.state_dir / "counters.json", bundle.stamp))
-    host, port = bundle.settings.metrics
-    try:
-        server = _listen(host, port, registry)
-    except OSError as error:
-        return emit("metrics_failed", problem=f"cannot listen on {host}: {error.strerror}")
-    try:
-        address = format_address((host, server.server_port))
-        emit("metrics", address=address)
-        with suppress(OSError):
-            bundle.metrics_path.write_bytes(msgspec.json.encode([{"targets": [address]}]))
-            bundle.metrics_path.chmod(0o644)  # Prometheus runs as another user
-        await asyncio.Future()
-    finally:
-        server.shutdown()
-        server.server_close()
+    listed, port = bundle.settings.metrics
+    for host in listed, "127.0.0.1":
+        try:
+            server = _Server(bundle, host, port, meter)
+        except OSError as error:
+            return emit("metrics_failed", problem=f"cannot listen on {host}: {error.strerror}")
+        with server:
+            address = format_address((host, server.server_port))
+            emit("metrics", address=address)
+            with suppress(OSError):
+                bundle.metrics_path.write_bytes(msgspec.json.encode([{"targets": [address]}]))
+                bundle.metrics_path.chmod(0o644)  # Prometheus runs as another user
+            await server.serve_until_spent(registry)
+        emit("metrics_failed", problem=SPENT)
 
 
-def _listen(host: str, port: int, registry: CollectorRegistry) -> WSGIServer:
-    try:
-        return start_http_server(port, host, registry)[0]
-    except OSError:
-        return start_http_server(0, host, registry)[0]
+class _Server(ThreadingWSGIServer):
+    """Charges scrapes from other machines to the ledger, as the kernel has counted them."""
+
+    def __init__(self, bundle: Bundle, host: str, port: int, meter: Meter) -> None:
+        self._bundle, self._meter, self._loop, self._spent = bundle, meter, asyncio.get_running_loop(), asyncio.Event()
+        self.address_family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
+        self._metered: set[object] = set()
+        try:
+            super().__init__((host, port), _Handler)
+        except OSError:
+            super().__init__((host, 0), _Handler)
+
+    async def serve_until_spent(self, registry: CollectorRegistry) -> None:
+        self.set_app(make_wsgi_app(registry))
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        try:
+            await self._spent.wait()
+        finally:
+            self.shutdown()
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        if not self._bundle.settings.meters_scrapes or _is_local(client_address[0], request.getsockname()[0]):
+            return True
+        self._metered.add(request)
+        budget_bytes = self._bundle.plan.sites[self._bundle.index].budget_bytes
+        needed_bytes = MOST_SCRAPE_BYTES * len(self._metered) + (1 - SCRAPES_SHARE) * STRANGERS_SHARE * budget_bytes
+        if not (is_paid := self._meter.affords(round(needed_bytes), Purpose.STRANGERS, bulk=False)):
+            self._loop.call_soon_threadsafe(self._spent.set)
+        return is_paid
+
+    def close_request(self, request: Any) -> None:
+        if request in self._metered:
+            self._metered.remove(request)
+            sent, overhead_bytes = counters(request), self._bundle.plan.link.packet_overhead_bytes
+            header_bytes = IP_HEADER_BYTES[ip_version(request)] + TCP_HEADER_BYTES + overhead_bytes
+            amount = sent.bytes_sent + sent.bytes_unsent + (1 + sent.packets_sent + CLOSING_PACKETS) * header_bytes
+            self._loop.call_soon_threadsafe(self._meter.record, amount, Purpose.STRANGERS)
+        super().close_request(request)
+
+
+def _is_local(caller: str, own: str) -> bool:
+    return caller == own or plain_address(caller).is_loopback
+
+
+class _Handler(WSGIRequestHandler):
+    timeout = 30  # seconds, so that a caller that says nothing is charged too
+
+    def log_message(self, format: str, *args: Any) -> None:
+        pass
 
 
 class _Counters:

@@ -120,6 +120,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     carries_parent: bool = False  # `provision` has put PARENT_FILE here
     revision: int = 0  # see `TaskVersion`; 0 up to 0.12.0
     installed_task: str = ""  # the digest of the package that has the task, if that is a module's name
+    meters_scrapes: bool = True  # those from other machines
     checksum: str | None = None  # None up to 0.9.0
 
     @property
@@ -127,7 +128,8 @@ class Settings(Struct, frozen=True, kw_only=True):
         """None where the code is not recorded: in a rehearsal, before version 3, and for a module up to 0.12.0."""
         if not self.task_files and (self.task.endswith(".py") or not self.revision):
             return None
-        content = msgspec.json.encode((self.task, self.task_files or {}, self.installed_task), order="sorted")
+        stated = () if self.target_range is None else (self.target_range,)  # so that other digests stay as they were
+        content = msgspec.json.encode((self.task, self.task_files or {}, self.installed_task, *stated), order="sorted")
         return TaskVersion(self.revision or round(self.written_unix_s), blake3(content).hexdigest(6))
 
     def encode(self) -> bytes:

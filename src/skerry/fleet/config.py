@@ -157,6 +157,7 @@ class SitesTable(Table):
 
 class MetricsTable(Table):
     listen: Annotated[Address | None, from_text(_parse_listen)] = ("127.0.0.1", 9464)
+    metered: bool = True  # whether scrapes from other machines come over the uplink
 
 
 class _FleetFile(Table):
@@ -182,7 +183,7 @@ class Fleet:
     link: LinkTable
     gossip: GossipTable
     merge: MergeTable
-    metrics: Address | None  # where each site serves Prometheus metrics
+    metrics: MetricsTable
     sites: tuple[Site, ...]
     states_overhead: bool  # if not, `link` has a VPN's for a roster that leaves this machine
     overlay: OverlayTable | None = None
@@ -225,9 +226,8 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
         link = link.model_copy(update={"packet_overhead_bytes": overhead_bytes})
     elif not states_overhead and any(row.address and not is_loopback(row.address[0]) for row in listed):
         link = link.model_copy(update={"packet_overhead_bytes": VPN_OVERHEAD_BYTES})
-    metrics = file.metrics.listen
     return Fleet(
-        path.absolute(), run, training, link, file.gossip, file.merge, metrics, roster, states_overhead, overlay
+        path.absolute(), run, training, link, file.gossip, file.merge, file.metrics, roster, states_overhead, overlay
     )
 
 

@@ -17,10 +17,12 @@ from blake3 import blake3
 
 from skerry.errors import BadInput
 from skerry.fleet.units import list_names
+from skerry.linux import process_age_s
 
 log = logging.getLogger(__name__)
 
 BYTECODE_DIR = "__pycache__"
+START_ERROR_S = 0.02  # the kernel rounds the time at which a process began
 
 
 def content_digest(content: bytes) -> str:
@@ -61,7 +63,11 @@ def program_digest() -> str:
 
 
 def check_namesakes(listed: Mapping[str, str]) -> None:
-    """A loop may lie outside its bundle, and import the task's modules from beside itself. Libraries do not count."""
+    """Refuses a program whose modules may not be those that were provisioned. Libraries do not count.
+
+    A loop may lie outside its bundle, and import the task's modules from beside itself. Python does not keep what it
+    has loaded, so a file says what that was only if it has not been written since the program began.
+    """
     for name, module in list(sys.modules.items()):
         if not isinstance(file := getattr(module, "__dict__", {}).get("__file__"), str):
             continue
@@ -73,6 +79,11 @@ def check_namesakes(listed: Mapping[str, str]) -> None:
                 raise BadInput(
                     f"this program has loaded {path}, which differs from the {own} that was provisioned. "
                     "Use the one in the bundle's task/. To change it, edit it where you provision, and provision again"
+                )
+            if 0 <= time.time() - path.stat().st_ctime < process_age_s() - START_ERROR_S:
+                raise BadInput(
+                    f"{path} was replaced after this program began, which may have loaded the old one. "
+                    "Start the program again"
                 )
 
 

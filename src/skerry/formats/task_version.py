@@ -7,7 +7,7 @@ class TaskVersion(NamedTuple):
     """Of two, the greater is the newer. Two with the same digest are the same task."""
 
     revision: int  # each `provision` of a run gives a higher one
-    digest: str  # of the task's name and files
+    digest: str  # of the task's name and files, and of `target_range`
 
 
 def task_problem(own: str, run: str) -> str | None:

@@ -26,7 +26,7 @@ from skerry.fleet.bundle import (
     StuckPlace,
     file_digest,
 )
-from skerry.fleet.config import Fleet, is_loopback
+from skerry.fleet.config import Fleet, MetricsTable, is_loopback
 from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
@@ -291,7 +291,7 @@ class _Bundles:
     out: Path
     addresses: list[Address]
     extras: Mapping[str, bytes]
-    metrics: Address | None
+    metrics: MetricsTable | None
     without_parent: frozenset[str] = frozenset()  # the sites whose bundles must carry it
 
     def check(self) -> None:
@@ -323,7 +323,8 @@ class _Bundles:
             data="",
             parent=inputs.parent,
             salvages=inputs.salvages[0] if inputs.salvages else None,
-            metrics=self.metrics,
+            metrics=self.metrics.listen if self.metrics else None,
+            meters_scrapes=not self.metrics or self.metrics.metered,
             addresses=None if is_large else self.addresses,
             torch_version=torch_version(),
             columns=inputs.columns,

@@ -10,7 +10,6 @@ from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
-from skerry.fleet.task_folder import check_namesakes
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.storage.patience import patiently
@@ -125,7 +124,6 @@ def adopt(bundle: Bundle, model: nn.Module) -> None:
     if converted_for(model) == bundle.plan.layout:
         return
     task, folder = site_task(bundle), StateFolder(bundle.state_dir)
-    check_namesakes(bundle.settings.task_files or {})
 
     def initial() -> State:
         return folder.initial_weights(bundle.plan) or state_of(planned_model(bundle, task))

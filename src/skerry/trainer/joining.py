@@ -22,6 +22,7 @@ from skerry.daemon.trainer_messages import Report
 from skerry.data import agreement
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.task_folder import check_namesakes
 from skerry.formats.layout import Layout
 from skerry.tasks.conversion import converted_for
 from skerry.tasks.failures import UnfitTraining, describe_error
@@ -78,6 +79,7 @@ def join(
     with on_sigterm(), ExitStack() as held:
         with _failure_reported(bundle, held), ExitStack() as planned:
             _check_one_process(model)
+            check_namesakes(bundle.settings.task_files or {})
             model = _named_as_planned(model, bundle.plan.layout)
             _check_arguments(model, optimizer, rows, loss)
             lengths = stated_lengths(schedule)
