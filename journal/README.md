@@ -38,9 +38,10 @@ Each file records one design decision or one bug: the problem, every option that
 | [bad-sites](bad-sites.md) | The passes and the seal give no share to a site whose rows contradict its cell's | Current |
 | [one-rule-for-absent-sites](one-rule-for-absent-sites.md) | The task states how much may go unheard, and the seal also weighs the parent | Current |
 | [own-scores](own-scores.md) | An absent site can lose what its own model got right | Superseded by [one-rule-for-absent-sites](one-rule-for-absent-sites.md) |
-| [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Current |
+| [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Replaced by [kept-rows](kept-rows.md) |
 | [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows. A lower weight for little training lost, and [exclusion](last-resort-weights.md#untrained-sites) won | Current |
-| [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Current |
+| [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Replaced by [kept-rows](kept-rows.md) |
+| [kept-rows](kept-rows.md) | Each site keeps real rows of earlier months, to train on and to judge by | Current |
 | [resting-weights](resting-weights.md) | Weights that no site trains ship unmoved | Current |
 
 ## Rows, tasks and users' own loops

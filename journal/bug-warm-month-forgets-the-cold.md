@@ -1,6 +1,6 @@
 # A warm month forgets the cold
 
-**Found by** an independent test of monthly use, in which false alarms in the cold rose from 0.1% to 7.8%. It is open.
+**Found by** an independent test of monthly use, in which false alarms in the cold rose from 0.1% to 7.8%. [Kept rows](kept-rows.md) have since mended it.
 
 **Cause.** No row of this month holds the model where the readings are cold, and only scarce classes are kept. The default optimizer's steps keep their length however little is left to learn.
 
@@ -43,4 +43,4 @@ No other part of the optimizer is the cause. Without clipping, the class prior o
 
 **A lead.** With a `heldout()` of cold, healthy rows alone, those fell from 99.8 to 63.5 in 256 steps. A plain file's scales are measured on `heldout()`, so warm readings may then also pass for a new unit. That was not traced.
 
-**Test:** `test_a_warm_month_keeps_what_the_parent_knew_of_the_cold`, which is expected to fail.
+**Test:** `test_a_warm_month_keeps_what_the_parent_knew_of_the_cold`.

@@ -35,7 +35,7 @@ MAY_WATCH = {
     "trainer/feed.py": "it reads the arguments of torch's DataLoader",
     "trainer/shadows.py": "it follows a loop's copies of the weights",
     "tasks/scaling/targets.py": "it still finds the targets of a last layer, until ranges are stated",
-    "learning/retention/codes.py": "it still finds a model's codes, until real rows are kept",
+    "learning/personal/codes.py": "it finds a model's codes, for the stand-ins that guard a site's own model",
 }
 CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in the journal what could not be deleted
     "budget": 900,
@@ -46,7 +46,7 @@ CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in t
     "fleet": 2000,
     "formats": 4300,
     "frameworks": 600,
-    "learning": 12000,
+    "learning": 11200,
     "merge": 12500,
     "net": 4500,
     "ops": 4500,

@@ -16,7 +16,6 @@ import torch
 from blake3 import blake3
 from safetensors.torch import save_file
 
-from skerry.learning.retention import keeper
 from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.sweep import grid, trial_of
@@ -31,16 +30,16 @@ FOLDER = Path(tempfile.gettempdir(), "forgetting")
 
 def run(settings, month, number, parent, path):
     os.environ |= {"WORKLOAD": settings["task"], "MONTH": str(number), "KEPT": month.replace("plain", "")}
-    keep, keeper.keep = keeper.keep, (lambda *_: None) if "plain" in month else keeper.keep
     task = Path(FOLDER, f"{path.stem}.py")  # a task's file is loaded once
     task.write_text(Path(__file__).with_name("task.py").read_text())
-    setup = set_up(trial_of(settings | {"task": str(task), "init_from": str(parent)}))
+    kept = {"kept": f"{path}.kept", "parents_kept": "" if "plain" in month else f"{parent}.kept"}
+    setup = set_up(trial_of(settings | {"task": str(task), "init_from": str(parent)} | kept))
     with Fleet(setup) as fleet:
         train(fleet)
         states = {"average": average(fleet)}
     if setup.align and setup.trial.align.on:
         states["final"] = align(setup, states["average"], dict)[0]
-    keeper.keep, lines = keep, []
+    lines = []
     for name, state in states.items():
         load_tensors(model := copy.deepcopy(setup.initial), state)
         found = score(setup.task, model, setup.task.heldout(FleetInfo(setup.trial.sites, 0)))

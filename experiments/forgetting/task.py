@@ -13,6 +13,8 @@ from skerry.workloads.workload import Source
 NAME, MONTH = os.environ["WORKLOAD"], int(os.environ["MONTH"])
 KEPT = {int(each.split(":")[0]): float(each.split(":")[1]) for each in os.environ["KEPT"].split() if ":" in each}
 WORKLOAD = None if NAME in ("faults", "coded") else import_module(f"skerry.workloads.{NAME}")
+if NAME == "gearbox":  # so that four sites can learn it
+    WORKLOAD.Farm.makes, WORKLOAD.Farm.median_rows, ANY_CLASS_ANYWHERE = 3, 4000, True
 
 
 class Coded(nn.Module):

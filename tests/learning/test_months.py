@@ -1,23 +1,15 @@
 """Classes of many patterns each, of which a parent may have met only some."""
 
-import copy
-from functools import cache
-
 import pytest
 import torch
 from safetensors.torch import save_file
 from torch import nn
 
-from skerry.formats.lineage import Taught
-from skerry.learning.recipe import Recipe
-from skerry.learning.retention import keeper
-from skerry.learning.retention.census import Census
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Trial
-from tests.contracts import CLASSES
+from tests.learning.months import month
 
 PATTERNS = torch.randn(4, 8, 16, generator=torch.Generator().manual_seed(0))
-RECORD = Taught((0.85, 0.05, 0.05, 0.05), (9000,) * 4)
 
 
 def build_model():
@@ -39,11 +31,11 @@ def heldout():
     return rows(99, 10_000)
 
 
-def parent_of(healthy_patterns=8):
+def parent_of():
     torch.manual_seed(0)
     optimizer = torch.optim.Adam((model := build_model()).parameters())
     for step in range(400):
-        features, labels = rows(1000 + step, 256, healthy_patterns=healthy_patterns)
+        features, labels = rows(1000 + step, 256)
         optimizer.param_groups[0]["lr"] = 0.01 * (1 - step / 400)
         optimizer.zero_grad()
         nn.functional.cross_entropy(model(features), labels).backward()
@@ -56,27 +48,20 @@ def recalls(model):
     return 100 * labels[model(features).argmax(1) == labels].bincount(minlength=4) / labels.bincount()
 
 
-@cache
-def new_healthy_patterns(taught):
-    """The recalls before and after a month in which the faults are also five times rarer."""
-    model = copy.deepcopy(parent := parent_of(healthy_patterns=5))
-    keeper.keep(model, lambda: copy.deepcopy(parent), lambda _: CLASSES, 8000, 4).census = Census(8000, 4, taught)
-    recipe = Recipe(model, None, pretrained=True)
-    for step in range(300):
-        recipe.step(rows(step, 32, (97.0, 1, 1, 1)), step / 300)
-    return recalls(parent), recalls(model)
+MONTH = """
+from tests.learning.test_months import build_model, heldout, rows
+
+def site_data(site):
+    return rows(site.index + {0}, 8000, {1}, {2})
+"""
 
 
-@pytest.mark.parametrize("taught", [Taught(), RECORD], ids=["plain", "recorded"])
-def test_a_new_healthy_way_of_running_is_learned_while_scarce_faults_are_kept(taught):
-    before, after = new_healthy_patterns(taught)
-    assert before[0] < 80 and after[0] > 93 and all(after[1:] > before[1:] - 10), (before, after)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two overlap")
-def test_a_new_healthy_way_of_running_costs_no_fault_five_points():
-    before, after = new_healthy_patterns(RECORD)
-    assert all(after > before - 5)
+def test_a_new_healthy_way_of_running_costs_no_fault_five_points(tmp_path):
+    """It overlaps the faults, which have also become five times rarer."""
+    parent = month(tmp_path / "first", MONTH.format(0, (85.0, 5, 5, 5), 5), steps=512)
+    second = month(tmp_path / "second", MONTH.format(10, (97.0, 1, 1, 1), 8), parent, steps=300)
+    before, after = recalls(parent.model), recalls(second.model)
+    assert before[0] < 90 and after[0] > 93 and all(after > before - 5), (before, after)
 
 
 @pytest.mark.parametrize("turns", ["sketch", "whole"])

@@ -1,46 +1,39 @@
 """The parent has met all weathers, and this month only the warm. In the cold, healthy machines shake more."""
 
 import pytest
+
+from tests.learning.months import month
+
+TASK = """
 import torch
-from safetensors.torch import save_file
 from torch import nn
 
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Trial
-
+KIND, COLDEST = {kind!r}, {coldest}
 
 def build_model():
-    return nn.Sequential(nn.Linear(6, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 3))
-
+    outputs = 3 if KIND == "classes" else 2
+    return nn.Sequential(nn.Linear(6, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, outputs))
 
 def rows(seed, count, coldest=-2.0):
     random = torch.Generator().manual_seed(seed)
     labels = torch.multinomial(torch.tensor([0.9, 0.05, 0.05]), count, True, generator=random)
     readings = torch.randn(count, 6, generator=random)
     readings[:, 0] = coldest + (2 - coldest) * torch.rand(count, generator=random)
-    readings[:, 1:3] += 2 * (-readings[:, :1]).relu() + 3 * (labels == 1)[:, None]
+    shaking = readings[:, 1:3] + 3 * (labels == 1)[:, None]  # beyond what the weather explains
+    readings[:, 1:3] = shaking + 2 * (-readings[:, :1]).relu()
     readings[:, 3:5] += 3 * (labels == 2)[:, None]
-    return readings, labels
-
+    return readings, dict(classes=labels, flags=labels[:, None] == torch.tensor([1, 2]), quantities=shaking)[KIND]
 
 def site_data(site):
-    return rows(site.index, 4000, coldest=0.3)
-
+    return rows(site.index + 10 * (COLDEST > 0), 4000, COLDEST)
 
 def heldout():
     return rows(99, 10_000)
+"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only scarce classes are kept")
-def test_a_warm_month_keeps_what_the_parent_knew_of_the_cold(tmp_path):
-    torch.manual_seed(0)
-    optimizer = torch.optim.Adam((parent := build_model()).parameters(), 0.003)
-    for step in range(1000):
-        readings, labels = rows(1000 + step, 128)
-        optimizer.zero_grad()
-        nn.functional.cross_entropy(parent(readings), labels).backward()
-        optimizer.step()
-    save_file(parent.state_dict(), path := tmp_path / "parent.safetensors")
-    readings, labels = heldout()
-    found = run(Trial(task=__file__, init_from=str(path), steps=1024, sites=4, budget=12))
-    assert found["accuracy"] > 100 * (parent(readings).argmax(1) == labels).float().mean() - 2
+@pytest.mark.parametrize(("kind", "score"), [("classes", "accuracy"), ("flags", "f1"), ("quantities", "r2")])
+def test_a_warm_month_keeps_what_the_parent_knew_of_the_cold(tmp_path, kind, score):
+    parent = month(tmp_path / "year", TASK.format(kind=kind, coldest=-2.0), steps=256)
+    warm = month(tmp_path / "july", TASK.format(kind=kind, coldest=0.3), parent, steps=1024)
+    assert min(warm.figures[score], warm.figures[f"plain_{score}"]) > parent.figures[score] - 2

@@ -2,8 +2,6 @@ import subprocess
 import sys
 
 import pytest
-import torch
-from safetensors.torch import save_file
 
 from skerry.errors import BadInput
 from skerry.learning.simulate.fleet import Fleet
@@ -12,8 +10,6 @@ from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.training import train
 from skerry.learning.simulate.trial import Aligning, Faults, Trial, set_up
 from skerry.merge.seal.verdict import Verdict
-from skerry.tasks.loading import load_task
-from tests.trainer.test_parents_classes import TASK, trained
 
 SMALL = {"task": "tiny", "sites": 5, "steps": 96, "gossip": 4.0}
 
@@ -70,16 +66,6 @@ def test_the_seal_knows_as_much_of_a_simulated_site_that_dies_as_of_a_real_one(m
     figures(task="tests.learning.workloads.clusters", steps=32, budget=100, align=Aligning(most_passes=16, dead=0.2))
     dead = next(each for each in seen if not each.has_scored)
     assert dead.classes
-
-
-def test_a_simulated_seal_tries_made_rows_of_the_parents_classes(tmp_path, monkeypatch):
-    (task := tmp_path / "task.py").write_text(TASK + "\ndef heldout():\n    return site_data(None)\n")
-    torch.manual_seed(0)
-    save_file(trained(load_task(str(task)).build_model(), 3).state_dict(), parent := tmp_path / "parent.safetensors")
-    seen = []
-    monkeypatch.setattr("skerry.merge.seal.hearing.verdict", lambda sums, *_: seen.append(sums) or Verdict(True))
-    figures(task=str(task), init_from=str(parent), sites=4, steps=16, budget=100, align=Aligning(most_passes=16))
-    assert seen[0].made and seen[0].made.sums[1][2] > 0
 
 
 def test_sketches_beat_the_other_ways_to_spend_the_bytes():

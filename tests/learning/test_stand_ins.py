@@ -4,7 +4,7 @@ import torch
 from torch import nn
 
 from skerry.learning.personal.stand_ins import StandIns
-from skerry.learning.retention.twin import Inputs, Twin
+from skerry.learning.personal.twin import Inputs, Twin
 
 
 class Typed(nn.Module):

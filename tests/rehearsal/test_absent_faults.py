@@ -1,12 +1,12 @@
-"""A run on real processes keeps a fault that its parent knew and that no site has rows of, and learns a new one."""
+"""On real processes, a month keeps a fault that only the last one had rows of, and learns a new one."""
 
 import runpy
 import shlex
+import shutil
 import sys
 
 import pytest
-import torch
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file
 
 from skerry.verify.verify import verify
 from tests.rehearsal.rehearsals import Rehearsal, failed
@@ -24,12 +24,13 @@ def rows(seed, shares, count=4000):
     return torch.randn(count, 12, generator=random) + 3 * (torch.arange(12) // 4 + 1 == labels[:, None]), labels
 
 def site_data(site):
-    return rows(site.index, (0, 0.05, 0.05))
+    return rows(site.index + 10 * MONTH, (0, 0.05, 0.05) if MONTH else (0.05, 0.05, 0))
 
 def heldout():
     return rows(99, (0.2, 0.2, 0.2))
 """
 
+FINAL = "sites/site-0/final.safetensors"
 LOOP = """
 import runpy, sys, types
 import skerry, torch
@@ -61,35 +62,44 @@ def recalls(task, path):
     return 100 * labels[model(features).argmax(1) == labels].bincount(minlength=4) / labels.bincount()
 
 
-def write_parent(task, path):
-    torch.manual_seed(0)
-    optimizer = torch.optim.Adam((model := task["build_model"]()).parameters(), 0.003)
-    for seed in range(400):
-        features, labels = task["rows"](1000 + seed, (0.05, 0.05, 0), 64)
-        optimizer.zero_grad()
-        torch.nn.functional.cross_entropy(model(features), labels).backward()
-        optimizer.step()
-    save_file(model.state_dict(), path)
+def month(folder, number, trainer="task", parent=None, faults=(), contract=""):
+    folder.mkdir(exist_ok=True)
+    (path := folder / "task.py").write_text(f"{TASK}\nMONTH = {number}\n{contract}")
+    (folder / "loop.py").write_text(LOOP)
+    command = shlex.join([sys.executable, str(folder / "loop.py"), str(path)]) + " {index} " + trainer
+    training = {"steps": 256} | ({"init_from": str(parent / FINAL)} if parent else {})
+    fleet = {"sites": 4, "run": {"name": f"month-{number}", "task": str(path)}, "training": training}
+    return Rehearsal(folder, faults, ["--loop", command] * (trainer != "task"), "patient_clock 4", **fleet)
+
+
+@pytest.fixture(scope="module")
+def first(tmp_path_factory):
+    """One of its sites then loses the rows that it kept."""
+    run = month(tmp_path_factory.mktemp("first"), 0)
+    assert run.process.returncode == 0, run.process.stderr
+    shutil.rmtree(run.out / "sites/site-3/kept")
+    return run.out
 
 
 @pytest.mark.parametrize("trainer", ["task", "loop", "loss"])
-def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp_path, trainer):
-    (path := tmp_path / "task.py").write_text(TASK)
-    (tmp_path / "loop.py").write_text(LOOP)
-    write_parent(task := runpy.run_path(str(path)), parent := tmp_path / "parent.safetensors")
-    command = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(path)]) + " {index} " + trainer
+def test_the_average_and_the_final_model_keep_it_and_real_rows_check_that(tmp_path, first, trainer):
     kill = {"kind": "kill", "sites": [1], "at": "checkpoint", "lasts": "1s"}
-    fleet = {"sites": 4, "run": {"task": str(path)}, "training": {"steps": 256, "init_from": str(parent)}}
-    run = Rehearsal(tmp_path, [kill], ["--loop", command] * (trainer != "task"), "patient_clock 4", **fleet)
+    run = month(tmp_path, 1, trainer, first, [kill])
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
-    before = recalls(task, parent)
+    before = recalls(task := runpy.run_path(str(tmp_path / "task.py")), first / FINAL)
     for name in ("average", "final"):
         after = recalls(task, run.out / f"sites/site-0/{name}.safetensors")
         assert after[1] > before[1] - 5 > 90 and after[0] > 98 and after[2] > 95
     assert after[3] > 95
-    assert "1" in run.summary["scorecard"]["unjudged"]["classes"]
-    check = next(each for each in verify(run.out).use if each.name == "parent")
-    assert check.status != "failed" and (
-        check.status == "not checked" or "made rows have checked class 1" in check.detail
-    )
+    line = next(each for each in run.summary["scorecard"]["classes"] if each["name"] == "1")
+    assert line["rows"] >= 16 and line["parent"] > 80
+    assert not [each for each in verify(run.out).use if each.status != "passed"]
     assert recalls(task, run.out / "sites/site-0/average.safetensors")[3] > 90
+
+
+def test_verify_fails_if_no_site_has_kept_the_fault(tmp_path, first):
+    (bare := tmp_path / "bare" / FINAL).parent.mkdir(parents=True)
+    shutil.copy(first / FINAL, bare)
+    run = month(tmp_path / "second", 1, parent=tmp_path / "bare")
+    [check] = [each for each in verify(run.out).use if each.status == "failed"]
+    assert "no site had a row to check class 1 by" in check.detail and "retired=[1]" in check.detail

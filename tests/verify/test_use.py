@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.snapshot import withheld_scores
 from skerry.data.batches import Rows
+from skerry.formats.lineage import Form, Taught
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import BREACH, TALLY, Metric
@@ -25,14 +26,15 @@ from tests.merge.verdicts import NAMES, report
 from tests.trainer.test_judging import climate, judge, linear  # noqa: F401
 from tests.verify.cards import fleet_of, judged, outputs_for
 
-ACCURACY = Metric.named("accuracy")
+ACCURACY, NO_FORM = Metric.named("accuracy"), Form()
 
 
-def checks_of(found, heldout=None, **changes):
+def checks_of(found, heldout=None, form=NO_FORM, taught=(), **changes):
     sums = pool(found)
     card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
+    lineage = {"form": form, "taught": Taught(rows=taught)}
     checks = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent=""),
+        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent="", **lineage),
         withheld,
         heldout,
         None,
@@ -77,6 +79,22 @@ def test_nothing_is_claimed_for_a_class_that_nobody_has_rows_of(judge):  # noqa:
     sites = [faults(seed, [0.98, 0.02, 0]) for seed in range(4)]
     check = checks_of(judge(sites, MISSES_ONE, MISSES_ONE, parent=KNOWS_ALL))["parent"]
     assert check.status == "passed" and "Nothing is known of class 2" in check.detail
+
+
+@pytest.mark.parametrize(
+    ("form", "taught", "fails"),
+    [
+        pytest.param(Form(), (9000, 200, 200), True, id="the parent was taught it"),
+        pytest.param(Form(has_plain_parent=True), (9000, 200), True, id="nothing is known of the parent"),
+        pytest.param(Form(), (9000, 200), False, id="its output is spare"),
+        pytest.param(Form(retired=(2,)), (9000, 200, 200), False, id="it is retired"),
+        pytest.param(Form(retired=(2,), has_plain_parent=True), (9000, 200), False, id="it is said to be spare"),
+    ],
+)
+def test_a_known_class_that_could_not_be_checked_fails(judge, form, taught, fails):  # noqa: F811
+    found = judge([faults(seed, [0.98, 0.02, 0]) for seed in range(2)], KNOWS_ALL, KNOWS_ALL, parent=KNOWS_ALL)
+    check = checks_of(found, form=form, taught=taught).get("classes")
+    assert bool(check and check.status == "failed" and "retired=[2]" in check.detail) == fails
 
 
 def test_one_sites_gain_does_not_hide_a_loss_at_all_others(judge):  # noqa: F811

@@ -75,7 +75,7 @@ def as_data(
         raise BadInput(f"{place} returned a Dataset without a length. Give it __len__: a site's weight is its rows.")
     if len(given) == 0:
         raise BadInput(f"{place} returned no rows. Give it data, or take the site off the roster.")
-    if collate is None and isinstance(_whole(given), Table):
+    if collate is None and is_table(given):
         return given
     if isinstance(given, IterableDataset):
         given = ListedStream(given, place, has_collate=collate is not None)
@@ -103,6 +103,10 @@ def skipped_rows(data: Data) -> SkippedRows:
 def whole_index(data: Data, index: int) -> int:
     """A row's number in the Dataset that `skipped_rows` counts in."""
     return whole_index(data.dataset, int(data.indices[index])) if type(data) is Subset else index
+
+
+def is_table(data: Data) -> bool:
+    return isinstance(_whole(data), Table)
 
 
 def _whole(data: Data) -> Data:

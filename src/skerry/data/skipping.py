@@ -29,6 +29,8 @@ class SkippedRows:
         self._marks = np.zeros(rows, bool)  # takes no memory until it is written to
 
     def add(self, row: int, cause: Exception | str) -> None:
+        if row >= len(self._marks):  # one that was kept from an earlier month
+            return
         self.first, self.last_cause = self.first or (None if cause is OUTSIDE else (row, cause)), cause
         self.outside += cause is OUTSIDE and not self._marks[row]
         self.count += not self._marks[row]

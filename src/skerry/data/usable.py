@@ -42,7 +42,7 @@ class RowWatch:
     """Estimates how many are `left` of the `rows` that `usable_rows` found. Raises `RowsGone` once under half are."""
 
     def __init__(self, data: Data, rows: int) -> None:
-        self._guard, self._rows = _guard(data), rows
+        self._guard, self._rows, self.all_rows = _guard(data), rows, row_count(data)
         self._expected = self._found = 0.0
         self.left = rows
         self._shares = deque[float](maxlen=AVERAGED)

@@ -23,6 +23,7 @@ from skerry.storage.files import write_atomically
 STATE_DIR = "state"
 CHECKPOINTS_DIR = "checkpoints"  # in the state
 EARLIER_DIR = "earlier"
+KEPT_DIR = "kept"  # of rows from earlier months. It belongs to no one run
 EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"
 AVERAGE_FILE = "average.safetensors"

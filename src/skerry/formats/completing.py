@@ -33,12 +33,14 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
     sites |= {name: replace(each.line, name=name) for name, each in told.items() if each.line and each.metric == metric}
     silent, (classes, few) = tuple(name for name in names if name not in sites), _classes(sealed, told.values())
     unjudged = replace(sealed.unjudged, sites=silent, site_count=len(silent))
+    with_rows = {each.name for each in classes if each.rows}
     behind = sum(is_site_behind(metric, each, each.parent_lead) for each in sites.values())
     return Scorecard(
         site_metric=metric,
         classes=worst_first(classes, RECALL),
         sites=worst_first(sites.values(), metric),
         unjudged=unjudged if few is None else replace(unjudged, classes=few, class_count=len(few), lineless=0),
+        rowless=tuple(each for each in (sealed.rowless if sealed.classes else few or ()) if each not in with_rows),
         made=sealed.made,
         sites_beside_parent=max(sealed.sites_beside_parent, sum(each.parent is not None for each in sites.values())),
         sites_behind_parent=max(sealed.sites_behind_parent, behind),

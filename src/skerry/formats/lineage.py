@@ -36,6 +36,9 @@ class Form(Struct, frozen=True, omit_defaults=True):
     predicts: Predicts | Literal["open"] | None = None  # "open" if `plan` could read no rows, and None up to 0.12.0
     outputs: tuple[str, ...] = ()  # their names in the task's contract
     may_miss: float = MAY_MISS  # as in that contract
+    keeps_rows: bool = False  # its sites kept some for the next run, as they do from 0.14.0 on
+    retired: tuple[int, ...] = ()  # the classes or flags that the contract allows the model to forget
+    has_plain_parent: bool = False  # which does not record what it was taught, and so may know every class
 
 
 class Taught(Struct, frozen=True, omit_defaults=True):

@@ -12,7 +12,7 @@ from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks, with_alarms
 from skerry.formats.tally import Floats
-from skerry.formats.withheld import LACKS, LEARNED, Scored, SiteError, Withheld
+from skerry.formats.withheld import LACKS, Scored, SiteError, Withheld
 
 LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
 
@@ -88,7 +88,7 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
         unjudged=Unjudged(few, silent, len(few), len(silent), unknown, lineless),
         sites_beside_parent=sum(each.parent is not None for each in sites),
         sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
-        made=worst_first((each for each in _made_lines(both) if each.name in few), RECALL),
+        rowless=tuple(each.name for each in classes if not each.rows),
     )
 
 
@@ -174,12 +174,6 @@ class _Found(NamedTuple):
         rows, found, alarms, changes = (np.array([*each, *[0.0] * width][:width]) for each in lines)
         own, others = (np.where(each > 0, each, np.nan) for each in (rows, rows.sum() - rows))
         return _Found(found, 100 * found / own, 100 * alarms / others, changes)
-
-
-def _made_lines(sums: Withheld) -> Iterator[Line]:
-    for name, more, made, tried, _, found in zip(sums.column_names, *sums.made.sums, strict=False) if sums.made else ():
-        if made > LEARNED * tried and made >= LEAST_CLASS_ROWS:
-            yield Line(name, round(made), short(100 * (found + more) / made), short(100 * found / made), 100.0)
 
 
 def short(value: float | None) -> float | None:

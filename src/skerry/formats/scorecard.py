@@ -109,9 +109,8 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
     uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
     without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
-    made: tuple[
-        Line, ...
-    ] = ()  # classes with too few rows to judge, on rows that were made until the parent finds them
+    rowless: tuple[str, ...] = ()  # all classes of which no site had a row to judge by. It is never cut short
+    made: tuple[Line, ...] = ()  # up to 0.13.0: classes without rows, on rows that were made from the parent
 
     def label(self, name: str) -> str:
         """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""

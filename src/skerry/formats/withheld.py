@@ -21,7 +21,6 @@ from skerry.formats.score import Metric, headline
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
-LEARNED = 0.1  # of the rows that were moved towards a class. If fewer get there, the parent does not know it
 
 Lack = Literal["withheld", "heldout", "task", "guesses", "metric", "finite"]
 UNREAD = "withheld", "heldout", "task"  # another try may mend these
@@ -146,7 +145,7 @@ class Withheld(Struct, frozen=True, array_like=True):
     vote: Vote = Vote()
     heldout: "Withheld | None" = None  # the same sums for the rows of `site_heldout`
     with_parent: "Withheld | None" = None  # in place of `parent`: the sums of the sites that have one, if some do not
-    made: Tally | None = None  # for classes that a site has no judging rows of: see `learning.align.made_judging`
+    made: Tally | None = None  # unused since 0.14.0. It keeps its place in stored sums
     widths: tuple[int, ...] = ()  # how many classes or flags a row has: the fewest and the most, if rows differ
     skipped_rows: int = 0  # that the average cannot score either
     lost: float = 0.0  # the weight of the rows that only the candidate cannot score. They are in no other sum
@@ -202,7 +201,7 @@ class Withheld(Struct, frozen=True, array_like=True):
             ours.vote + theirs.vote,
             _either(ours.heldout, theirs.heldout),
             _either(ours.beside_parent, theirs.beside_parent) if is_partial else None,
-            _either(self.made, other.made),
+            None,
             (*widths[:1], *widths[1:][-1:]),
             self.skipped_rows + other.skipped_rows,
             self.lost + other.lost,
@@ -232,7 +231,7 @@ class Withheld(Struct, frozen=True, array_like=True):
     @property
     def beside_parent(self) -> "Withheld | None":
         """The sums of the sites that have scored the parent too."""
-        return replace(self, by_site=(), heldout=None, made=None, gaps=()) if self.parent else self.with_parent
+        return replace(self, by_site=(), heldout=None, gaps=()) if self.parent else self.with_parent
 
     @property
     def has_judged(self) -> bool:
@@ -270,8 +269,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         if parent and (pairs := self.parent_to_average):
             parent = replace(pairs, tally=parent.tally)
         sites = tuple(each.without_candidate() for each in self.by_site)
-        made = self.made and Tally("classes", [[0] * len(self.made.sums[0]), *self.made.sums[1:]])
-        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), made=made)
+        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote())
         return replace(nested, final=average, average=average, parent=parent, by_site=sites, lead=Paired())
 
     def against_parent(self) -> "Withheld":

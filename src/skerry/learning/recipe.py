@@ -17,7 +17,6 @@ from skerry.learning.floors import bearable_share
 from skerry.learning.influence.gauge import LEAST_PEERS
 from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
-from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.balance import FlagPrior
 from skerry.learning.statistics.batchnorm import FleetNorms
@@ -98,7 +97,7 @@ class Recipe:
 
     def loss(self, batch: Any) -> Tensor:
         self._batch = batch
-        self._losses.append((loss := self._loss(self._model, keeper.see(self._model, batch))).detach())
+        self._losses.append((loss := self._loss(self._model, batch)).detach())
         return loss
 
     def update(self, progress: float) -> bool:
@@ -106,7 +105,6 @@ class Recipe:
         self._steps += 1
         self._hold_gradients()
         self._measure_floor()
-        keeper.add_gradient(self._model, is_step=True)
         share = self._rate_share(progress)
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share

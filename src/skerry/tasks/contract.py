@@ -31,13 +31,28 @@ class _Predictions:
             raise TypeError("missing must be one number, such as -1")
 
 
-class Classes(_Predictions):
+@dataclass(frozen=True)
+class _Faults(_Predictions):
+    """`retired` has the names or numbers of outputs that the model may forget, or that it never learned."""
+
+    _: KW_ONLY
+    retired: Sequence[str | int] = ()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not isinstance(self.retired, list | tuple) or any(
+            each not in self.names and not (type(each) is int and each >= 0) for each in self.retired
+        ):
+            raise TypeError('retired must list numbers of outputs, or some of the names: Classes(["ok", "ice"], ...)')
+
+
+class Classes(_Faults):
     """A target is the number of a class. The outputs have one logit for each class, on their last axis."""
 
     kind = "classes"
 
 
-class Flags(_Predictions):
+class Flags(_Faults):
     """A target is 1 for a fault, 0 for none, and NaN or negative if unknown. The outputs have a logit for each."""
 
     kind = "flags"
@@ -132,6 +147,11 @@ class Contract:
     @property
     def names(self) -> tuple[str, ...]:
         return tuple(self.predicts.names) if self.predicts else ()
+
+    @property
+    def retired(self) -> tuple[int, ...]:
+        retired = self.predicts.retired if isinstance(self.predicts, _Faults) else ()
+        return tuple(sorted({self.names.index(each) if isinstance(each, str) else each for each in retired}))
 
     def parts(self, batch: Any) -> Parts | None:
         """With the targets as they are written. None for a batch that needs a `split`, and has none."""

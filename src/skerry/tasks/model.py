@@ -50,9 +50,10 @@ from skerry.tensors.state import State, state_digest
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
 MEASURED_BATCHES, TRIED_SITES = 32, 8
-UNLIKE = (
-    "init_from: this run does not surely start as its parent: %s. "
-    "It will not be compared with the parent, and may lose a class that has no rows."
+UNLIKE = "init_from: this run does not surely start as its parent: %s. It will not be compared with the parent."
+NO_KEPT_ROWS = (
+    "init_from: no site kept rows when %s was made, so the model will forget any fault or season that this month "
+    "lacks. Include earlier months' files in site_data once."
 )
 
 _IF_QUANTISED = "Hold quantised weights as plain integers, or quantise the final model."
@@ -216,11 +217,15 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
         log.warning("%s", parent.changes)
     if unlike := layout.inheritance.unlike:
         log.warning(UNLIKE, unlike)
+    if parent and not parent.form.keeps_rows:
+        log.warning(NO_KEPT_ROWS, parent.name)
     idle, scaled = parent.idle_scales(layout) if parent else {}, tuple(each.name for each in layout.scalings)
     with random_state_kept(), modes_kept(model):
         check_modes_keep_weights(build_seeded(task, 0))
         form = replace(_form(task, layout, state), scaled=scaled, idle_scales=idle)
         form = replace(form, predicts=task.kind or "open", outputs=task.contract.names, may_miss=task.contract.may_miss)
+        has_plain_parent = bool(parent and not (parent.taught.rows or unlike))
+        form = replace(form, keeps_rows=True, retired=task.contract.retired, has_plain_parent=has_plain_parent)
     load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 

@@ -152,7 +152,7 @@ def task_batches(
     try:
         for indexes, batch in shuffled_with_indexes(data, size, seed, start):
             was_unusable = batch is None
-            watch.after_batch(batch, size)
+            watch.after_batch(batch, int((indexes < watch.all_rows).sum()))  # any others were kept from earlier months
             yield indexes, batch
     except Exception as error:
         if was_unusable or isinstance(error, RunFailed):

@@ -33,7 +33,7 @@ from skerry.trainer.joining import join
 from skerry.trainer.personalising import personalise
 from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
-from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
+from skerry.trainer.scoring import Spotcheck, keeping_of, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
 from skerry.trainer.trial_run import training_device
 
@@ -90,9 +90,13 @@ def train(bundle: Bundle, device: str) -> None:
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
             rows = usable_rows(data)
         rows = hiding_rows(rows, data, objective, plan.training.least_rows)
+    site, batch_rows, keeping = site_info(bundle), max(plan.training.batch_size, 64), keeping_of(bundle, writes=True)
+    gradients = TaskGradients(task, model, data, site, batch_rows, withholding_of(bundle), None, keeping)
+    data, gradients.objective = gradients.training_rows, objective
+    with task.blamed("preparing to train"):
         recipe = Recipe(
             model,
-            counts,
+            objective.class_counts(data) if len(gradients.cut.more) else counts,
             task.build_optimizer,
             objective.recipe_loss,
             len(plan.sites),
@@ -102,10 +106,6 @@ def train(bundle: Bundle, device: str) -> None:
         )
         if task.is_balanced:
             recipe.balance(objective)
-    gradients = TaskGradients(
-        task, model, data, site_info(bundle), max(plan.training.batch_size, 64), withholding_of(bundle)
-    )
-    data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])
     with _recounting(bundle), join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
         if run.await_rows(partial(_count_rows, task, bundle)):
@@ -113,7 +113,7 @@ def train(bundle: Bundle, device: str) -> None:
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
         run.intake.take_task(far, unscaled=unscaled)
-        watch = RowWatch(data, rows)
+        watch = RowWatch(gradients.own_training_rows, rows)
         loader = partial(task_batches, data, watch, plan.training.batch_size, seed)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:

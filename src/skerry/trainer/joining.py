@@ -30,7 +30,6 @@ from skerry.tasks.model import restore
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights, site_task
-from skerry.trainer.keeping import classes_kept
 from skerry.trainer.optimizers import parameters_of
 from skerry.trainer.outsiders import Outsiders
 from skerry.trainer.own_loop import OwnLoop, StatedLoss
@@ -99,18 +98,15 @@ def join(
             held.enter_context(on_sigterm(link.interrupt))
             first_rows = int(rows or max(1, bundle.plan.training.least_rows))  # until the loop has named its loader
             initial = partial(initial_weights, bundle)
-            kept = held.enter_context(classes_kept(bundle, model, first_rows, lambda text: run.record_problem(text)))
             outsiders = Outsiders(model, [optimizer, *(extra := {**(extra or {})}).values()])
-            extra = {**extra, **kept, "skerry/outsiders": outsiders}
+            extra = {**extra, "skerry/outsiders": outsiders}
             trainee = Trainee(bundle.plan, model, optimizer, first_rows, extra, initial, bundle.index)
             if stuck := bundle.salvaged_state_dir:
                 checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
                 if last := checkpoints.last_patiently(weights_only=True):
                     trainee.resume(last)  # a site that was refused then must not align now
                 if (whole := checkpoints.last_patiently()) and whole.rest:  # rows must reach the model as they did then
-                    trainee.recall_readings(rest := unflatten(whole.rest))
-                    for name in kept.keys() & rest["loop"]["extra"].keys():
-                        kept[name].load_state_dict(rest["loop"]["extra"][name])
+                    trainee.recall_readings(unflatten(whole.rest))
             run = Run(bundle, trainee, link, OwnLoop(bundle, model, loss, rows), lengths)
             StateFolder(bundle.state_dir).joined.touch()
         try:

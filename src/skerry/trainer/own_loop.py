@@ -27,6 +27,7 @@ from torch.utils.data import (
 
 from skerry.data.batches import Data, as_data, for_model, row_count, some_rows
 from skerry.data.devices import host_copy, on_host
+from skerry.data.joined import rejoined
 from skerry.data.types import BatchTypes
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, QuotingError, shareable
@@ -42,10 +43,9 @@ from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.initial import has_begun, site_task
 from skerry.trainer.private_model import private_model
-from skerry.trainer.scoring import site_info, withholding_of
+from skerry.trainer.scoring import keeping_of, site_info, withholding_of
 from skerry.validation.labels import stated_labels
-from skerry.validation.reading import Indexes
-from skerry.validation.split import NO_CUT
+from skerry.validation.split import NO_CUT, Cut
 
 StatedLoss = Loss | Literal["task"] | None
 
@@ -112,8 +112,8 @@ class OwnLoop:
             self._made_of = made_of
         assert self.gradients
         self.batch_rows = min(batches.batch_size, self.all_rows)
-        draws = _Draws(self._dataset, self.gradients.cut.untrained, self.batch_rows)
-        return _rebuilt(given, self._dataset, draws, is_exact=is_exact)
+        draws = _Draws(self._dataset, self.gradients.cut, self.batch_rows, self._own_rows)
+        return _rebuilt(given, rejoined(self._dataset, self.gradients.data), draws, is_exact=is_exact)
 
     def _read(self, dataset: Data, collate: Any, batch_rows: int) -> None:
         bundle, task, plan = self._bundle, self.task, self._bundle.plan
@@ -125,12 +125,13 @@ class OwnLoop:
         indexed = dataset if isinstance(dataset, Dataset) else Subset(dataset, range(row_count(dataset)))
         takes_gaps = task.takes_gaps if plan.align else lambda _: True  # the loop may fill them itself
         data = as_data(indexed, PLACE, None if collate is default_collate else collate, takes_gaps)
-        data, self._dataset = task.targets.guarded(data, PLACE), dataset
+        data, self._dataset, self._own_rows = task.targets.guarded(data, PLACE), dataset, row_count(dataset)
         with random_state_kept():
             objective = self._checked(data) if plan.align else task.meaning
             self._usable_rows = hiding_rows(usable_rows(data), data, objective, plan.training.least_rows)
             cut = withholding_of(bundle).cut(dataset, partial(stated_labels, data, objective)) if plan.align else NO_CUT
-            self.gradients = TaskGradients(task, self._model, data, site_info(bundle), batch_rows, cut=cut)
+            keeping = keeping_of(bundle, writes=True)
+            self.gradients = TaskGradients(task, self._model, data, site_info(bundle), batch_rows, None, cut, keeping)
 
     def _checked(self, data: Data) -> Objective:
         """The scores take the loader's batches apart as they do the task's. A second model is tried on them."""
@@ -212,18 +213,21 @@ def dataset_of(loader: DataLoader[Any]) -> Data:
 class _Draws:
     """Each epoch has the rows that train in a new order. A few come twice, so that the last batch is full too."""
 
-    def __init__(self, dataset: Data, untrained: Indexes, batch_rows: int) -> None:
+    def __init__(self, dataset: Data, cut: Cut, batch_rows: int, own_rows: int) -> None:
+        """Rows from `own_rows` on were kept from earlier months."""
         self._dataset, self._batch_rows = dataset, batch_rows
-        self._trains = np.ones(row_count(dataset), bool)
-        self._trains[untrained] = False
+        self._own_rows = own_rows if cut.untrained.max(initial=-1) >= own_rows else row_count(dataset)
+        self._rows = np.concatenate([np.arange(self._own_rows), cut.more])
+        self._trains = np.ones(len(self._rows), bool)
+        self._trains[cut.untrained[cut.untrained < own_rows]] = False
 
     def __iter__(self) -> Iterator[list[int]]:
         order = np.fromiter(RandomSampler(range(len(self._trains))), np.int64)
-        order = order[self._trains[order]]
+        order = self._rows[order[self._trains[order]]]
         for first in range(0, len(order), self._batch_rows):
             rows = order[first : first + self._batch_rows].tolist()
             rows, left = rows + order[: self._batch_rows - len(rows)].tolist(), row_count(self._dataset)
-            if rows := [row for row in rows if row < left]:
+            if rows := [row for row in rows if not left <= row < self._own_rows]:
                 yield list(islice(cycle(rows), self._batch_rows))
 
 

@@ -164,6 +164,7 @@ class Run(Recording):
         """For `skerry node`, whose batches come from a function of their number."""
         self._source.loop = None
         self._source.take_gradients(gradients)
+        self.record_problem(gradients.problem if gradients else None)
         self._optimizers.constraints.weights = []
 
     def await_rows(self, count: Callable[[], int]) -> bool:
@@ -227,7 +228,7 @@ class Run(Recording):
     def _take_loop(self, loop: OwnLoop) -> None:
         self._trainee.batch_rows = loop.batch_rows
         self._source.take_gradients(loop.gradients)
-        self.record_problem(loop.warning)
+        self.record_problem(loop.warning or (loop.gradients.problem if loop.gradients else None))
         self._source.check_loss(self.record_problem)
         if not self._has_begun:
             self._weigh(loop.rows)

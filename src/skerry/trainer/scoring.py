@@ -17,11 +17,12 @@ from skerry.data.devices import tolerated
 from skerry.data.sifting import Drawn, unusable
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
+from skerry.fleet.state_owner import EARLIER_DIR, KEPT_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
 from skerry.formats.score import BREACH, UNCOUNTED, Metric
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.kept import Keeping, newest_first
 from skerry.learning.traits import traits_of
 from skerry.storage.patience import patiently
 from skerry.storage.records import Record
@@ -79,6 +80,20 @@ def withholding_of(bundle: Bundle) -> Withholding:
         checks_copies=True,
         salvages=salvages,
     )
+
+
+def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
+    """A run takes the rows that the site kept in the run that made its parent, or else the last that it kept."""
+    folder, earlier = bundle.path / KEPT_DIR, list[Path]()
+    path = folder / f"{bundle.plan.name}.pt"
+    if parent := bundle.settings.parent:
+        # In a rehearsal the parent lies in some site's bundle of the last run, beside this site's.
+        beside = Path(parent.path).parent.parent / bundle.name / KEPT_DIR
+        with suppress(OSError):
+            earlier += newest_first(folder)
+            earlier += newest_first(beside) if not earlier or earlier == [path] else []
+    earlier = [each for each in earlier if each != path and each.stem != bundle.settings.salvages]
+    return Keeping(path if writes else None, sorted(earlier, key=lambda each: each.stem != bundle.plan.parent))
 
 
 def parents_state(bundle: Bundle) -> dict[str, State]:
@@ -186,7 +201,7 @@ def _judged(bundle: Bundle, task: Task, manifest: Manifest, *, withholds: bool) 
     }
     states |= {name: fold(plan.layout, state)[0] for name, state in parents_state(bundle).items()}
     data, withholding = task.site_data(site), withholding_of(bundle) if withholds else None
-    gradients = TaskGradients(task, model, data, site, withholding=withholding)
+    gradients = TaskGradients(task, model, data, site, withholding=withholding, keeping=keeping_of(bundle))
     judging = Judging(
         site, row_count(data), plan.training, model, states, _adjusts(manifest), bundle.index, not scores_parent(bundle)
     )

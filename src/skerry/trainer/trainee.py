@@ -20,7 +20,6 @@ from skerry.formats.traces import Meeting
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.resting import Unmoved
-from skerry.learning.retention.keeper import census_of
 from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import UNJUDGED
@@ -115,8 +114,6 @@ class Trainee:
         self.rows = rows
         self.feed.plan_for(site_updates(self._plan, rows))
         self.mixer.weigh(rows)
-        if census := census_of(self.model):
-            census.weigh(rows)
 
     def notes(self) -> list[str]:
         return [*self.left_out.notes(), *self.mixer.scales.notes()]

@@ -49,11 +49,12 @@ class Cut(NamedTuple):
     evenly: Indexes  # those without such rows, for a score that takes no weights
     untrained: Indexes  # all that are withheld, and the gaps around them, in order
     doubt: str = ""  # why the rows that judge may not be unseen, so that no gain can be claimed on them
+    more: Indexes = np.zeros(0, np.int64)  # further draws in each epoch. Kept rows are `untrained`, and train only so
 
     def training(self, data: Data) -> Data:
         if not len(self.untrained):
             return data
-        return Subset(data, cast(Sequence[int], _Others(row_count(data), self.untrained)))
+        return Subset(data, cast(Sequence[int], _Others(row_count(data), self.untrained, self.more)))
 
 
 _NONE = np.zeros(0, np.int64)
@@ -187,16 +188,18 @@ def _scored(structure: Structure, uses: Uses, rules: Rules) -> tuple[Indexes, ND
 
 
 class _Others:
-    """The indexes that are not left out, without a list of them: a site may have many millions."""
+    """The indexes that are not left out, and then `more`. They are not listed, since a site may have many millions."""
 
-    def __init__(self, rows: int, left_out: Indexes) -> None:
-        self._places = range(rows - len(left_out))
+    def __init__(self, rows: int, left_out: Indexes, more: Indexes) -> None:
+        self._count, self._more = rows - len(left_out), more
         others_before = left_out - np.arange(len(left_out))
         lasts = np.flatnonzero(np.diff(others_before, append=-1))  # of each stretch that is left out
         self._others_before, self._shifts = others_before[lasts].tolist(), [0, *(lasts + 1).tolist()]
 
     def __len__(self) -> int:
-        return len(self._places)
+        return self._count + len(self._more)
 
     def __getitem__(self, place: int) -> int:
-        return int(self._places[place] + self._shifts[bisect.bisect_right(self._others_before, self._places[place])])
+        if (place := range(len(self))[place]) >= self._count:
+            return int(self._more[place - self._count])
+        return int(place + self._shifts[bisect.bisect_right(self._others_before, place)])

@@ -22,6 +22,7 @@ from skerry.verify.wording import (
     notes_on_keeping,
 )
 
+KNOWN_ROWS = 32  # in one run, from which a model is taken to have learned a class
 RUINED_R2 = -100.0  # twice the squared error of a constant
 UNLIKE = "no site could score the parent, since the model has changed: {}"
 _FLAWS = {
@@ -57,6 +58,8 @@ def use_checks(
     if manifest.parent or (withheld and withheld.trails_parent is not None):
         unlike = manifest.unlike_parent and unchecked(USE, "parent", UNLIKE.format(manifest.unlike_parent))
         checks.append(unlike or _parent(manifest.parent, withheld, card, sealed))
+    if card and card.rowless and manifest.parent and (lost := _unchecked_classes(manifest, card)):
+        checks.append(judged(USE, "classes", [_describe_unchecked(lost, card)], ""))
     if manifest.is_unjudged:
         checks.append(judged(USE, "judged", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
@@ -107,6 +110,21 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
         yield "The loss was still falling when aligning ended, so a larger budget would help."
 
 
+def _unchecked_classes(manifest: Manifest, card: Scorecard) -> list[int]:
+    """Those that the model should know, and of which no site had a row to judge by."""
+    known = {number for number, rows in enumerate(manifest.taught.rows) if rows >= KNOWN_ROWS}
+    form, lacking = manifest.form, (int(name) for name in card.rowless if name.isdecimal())
+    return [each for each in lacking if (each in known or form.has_plain_parent) and each not in form.retired]
+
+
+def _describe_unchecked(numbers: list[int], card: Scorecard) -> str:
+    return (
+        f"no site had a row to check class {list_names([card.label(str(each)) for each in numbers], FEW)} by, so the "
+        "model may have forgotten it. Give some site rows of it, in site_data and site_heldout. If it no longer "
+        f"matters, add retired={numbers} to Classes(...) or Flags(...) in the contract. Then run again"
+    )
+
+
 def _parent(
     name: str | None, withheld: WithheldScores | None, card: Scorecard | None, sealed: Scorecard | None
 ) -> Check:
@@ -123,9 +141,6 @@ def _parent(
     if card:
         unseen = dict.fromkeys([*card.unjudged.classes, *(each.name for each in card.classes if each.parent is None)])
         line += f"; compared at {card.sites_beside_parent:,} sites" if card.sites_beside_parent else ", on its outputs"
-        made = {each.name: f"{card.label(each.name)} ({each.final:.0f}% found)" for each in card.made}
-        line += f". Only made rows have checked class {list_names([*made.values()], FEW)}" * bool(made)
-        unseen = {name: None for name in unseen if name not in made}
         line += f". Nothing is known of class {list_names([*map(card.label, unseen)], FEW)}" * bool(unseen)
     return judged(USE, "parent", [], line)
 

@@ -12,6 +12,7 @@ from torch import Tensor
 from torch.utils.data import Subset, TensorDataset
 
 from skerry.data.batches import Data, Rows, Table, row_count, skipped_rows, unguarded
+from skerry.data.joined import Joined
 from skerry.data.nested import leaves, rows_in
 from skerry.data.sifting import Cause, Drawn, unusable
 from skerry.tasks.counting import sparse_columns
@@ -126,6 +127,8 @@ def as_given(data: Data, places: Sequence[int] | None) -> Data:
         return Rows(*batch)
     if type(whole := unguarded(data)) is TensorDataset:
         return TensorDataset(*whole[torch.tensor(list(places))])
+    if isinstance(whole, Joined) and type(whole.own) is TensorDataset:
+        return TensorDataset(*whole.taken(whole.own.__getitem__, torch.tensor(list(places))))
     return Subset(whole, list(places))
 
 
@@ -137,6 +140,9 @@ def of_own_class(part: Data) -> Data:
     if not isinstance(part, Subset):
         raise TypeError("it is of its own class already")
     whole, places = part.dataset, list(part.indices)
+    if isinstance(whole, Joined):  # rows that were kept from earlier months are in none of its arrays
+        places = [place for place in places if place < whole.own_rows]
+        whole = whole.own
     narrow = copy.copy(whole)
     for name, held in vars(whole).items():
         if isinstance(held, Tensor | np.ndarray) and held.shape[:1] == (row_count(whole),):

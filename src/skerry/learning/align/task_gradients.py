@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import islice
 from typing import Any
 
@@ -31,7 +31,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.gradient_mean import UNSOUND, are_finite
-from skerry.learning.retention import keeper
+from skerry.learning.kept import Keeping
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective, are_known
@@ -60,9 +60,12 @@ class TaskGradients:
         batch_rows: int = 256,
         withholding: Withholding | None = None,
         cut: Cut | None = None,
+        keeping: Keeping | None = None,
     ) -> None:
-        self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        self.cut = cut or (withholding or Withholding(site)).cut(data, lambda: stated_labels(data, task.meaning))
+        cut = cut or (withholding or Withholding(site)).cut(data, partial(stated_labels, data, task.meaning))
+        self.own_training_rows = cut.training(data)  # without those that were kept from earlier months
+        data, self.cut, self.problem = (keeping or Keeping()).added_to(data, cut, task)
+        self.task, self._model, self.data, self._site, self._batch_rows = task, model, data, site, batch_rows
         self.training_rows = self.cut.training(data)
         self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
         self._tries = MOST_FAILURES  # only one after all have failed, since the whole fleet's pass waits for them
@@ -70,7 +73,7 @@ class TaskGradients:
         self.judging_rows = Subset(data, self.cut.evenly.tolist())
         self.doubt = self.cut.doubt
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
-        self._rows, self.shift = 0, ClassShift(task, model, data)
+        self._rows, self.shift = 0, ClassShift(task, model, self.training_rows if len(self.cut.more) else data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
@@ -106,8 +109,7 @@ class TaskGradients:
     def backward(self, batch: Any) -> float:
         """Adds its gradient to `.grad`. Returns its loss."""
         with torch.enable_grad():
-            torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch), self.shift.present))
-        keeper.add_gradient(self._model)
+            torch.autograd.backward(loss := self._loss(batch, self.shift.present))
         return loss.item()
 
     def next_gradient(self, draws: Iterator[tuple[Drawn, Any]]) -> tuple[float | None, int]:
@@ -156,7 +158,7 @@ class TaskGradients:
     def leave_unjudged(self, numbers: Collection[int]) -> None:
         """Of the rows in `judging_draws`, until the next call."""
         self._unjudged = numbers
-        self.judging_rows = Subset(self._data, [row for row in self.cut.evenly.tolist() if row not in numbers])
+        self.judging_rows = Subset(self.data, [row for row in self.cut.evenly.tolist() if row not in numbers])
 
     def judging_draws(self) -> list[Drawn]:
         """All rows that may judge."""
@@ -190,12 +192,12 @@ class TaskGradients:
         for some, their in zip(
             torch.split(rows, self._batch_rows), torch.split(weights, self._batch_rows), strict=True
         ):
-            if len(some) and (batch := take(self._data, some)) is not None:
+            if len(some) and (batch := take(self.data, some)) is not None:
                 if rows_in(batch) == len(some):
                     yield batch, their
                     continue
                 for weight in torch.unique(their):  # so that it does not matter which rows cannot be used
-                    if (batch := take(self._data, some[their == weight])) is not None:
+                    if (batch := take(self.data, some[their == weight])) is not None:
                         yield batch, weight.repeat(rows_in(batch))
 
     @property
@@ -207,7 +209,7 @@ class TaskGradients:
         if not (count := len(rows := rows[~np.isin(rows, list(without))])):
             return []
         size = size or math.ceil(count / math.ceil(count / self._batch_rows))
-        return [Drawn.of(self._data, some) for some in torch.split(torch.from_numpy(rows), size)]
+        return [Drawn.of(self.data, some) for some in torch.split(torch.from_numpy(rows), size)]
 
     def _summed_loss(self, rows: Indexes, without: Collection[int]) -> tuple[float, int]:
         draws = self._draws(rows, without)
@@ -235,7 +237,7 @@ class TaskGradients:
 
     @cached_property
     def objective(self) -> Objective:
-        return self.task.objective(self._model, self._data)
+        return self.task.objective(self._model, self.data)
 
     def _loss(self, batch: Any, present: Present = ()) -> Tensor:
         with self.shift.applied(), in_spreads(self._model):

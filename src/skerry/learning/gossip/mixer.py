@@ -33,7 +33,6 @@ from skerry.learning.gossip.outer_step import OuterStep
 from skerry.learning.gossip.strides import Stride, Strides
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import RestingInGossip
-from skerry.learning.retention.keeper import census_of
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales, asks
 from skerry.learning.statistics.shared import SharedStatistic
@@ -108,8 +107,7 @@ class Mixer:
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
         self._gauge = next((each.gauge for each in self._statistics if isinstance(each, Recipe)), None)
         self._buffers = FleetBuffers(model, gossip, rows)
-        everyones: list[SharedStatistic] = [self._buffers, *filter(None, [census_of(model)])]
-        self._statistics[:0] = everyones  # first, since a peer with its own loop has none of the others
+        self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
         self.scales = FleetScales(model, gossip)
         self.core = Core(model, gossip.core_values or None, gossip.least_width or None)
         self.core.confine(optimizer)

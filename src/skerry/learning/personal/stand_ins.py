@@ -13,10 +13,10 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from skerry.learning.retention.codes import Place
-from skerry.learning.retention.made_rows import SET_ROWS, make_rows
-from skerry.learning.retention.odds import Reading
-from skerry.learning.retention.twin import Inputs, Moves, Twin
+from skerry.learning.personal.codes import Place
+from skerry.learning.personal.made_rows import SET_ROWS, make_rows
+from skerry.learning.personal.odds import Reading
+from skerry.learning.personal.twin import Inputs, Moves, Twin
 
 STEP_ROWS = 24  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
@@ -43,18 +43,18 @@ class StandIns:
 
     def plain_loss(self, targets: Tensor) -> Tensor:
         """On the real rows, in the units of `loss`."""
-        outputs = self._twin.child(self._real, 0)
+        outputs = self._twin.child(self._real)
         return self._distance(outputs, targets.to(outputs).reshape(outputs.shape))
 
     def loss(self, lift: float) -> Tensor:
         """For one step. `lift` adds to the log odds of the classes that the site lacks, as its rows push those down."""
         rows = self._drawn()
-        return self._distance(self._read(self._twin.child(rows, 0)), self._known(rows), lift)
+        return self._distance(self._read(self._twin.child(rows)), self._known(rows), lift)
 
     @torch.no_grad()
     def forgetting(self) -> float:
         """On stand-ins that no step has seen, against what is allowed. It is NaN for a model that has blown up."""
-        found = torch.cat([self._read(self._twin.child(rows, 0)) for rows in self._checked])
+        found = torch.cat([self._read(self._twin.child(rows)) for rows in self._checked])
         has_blown_up = (self._expected.isfinite() & ~found.isfinite()).any()
         return torch.nan if has_blown_up else self._forgetting(found, self._expected)
 
@@ -141,7 +141,7 @@ class ClassStandIns(StandIns):
         return bool((self._guesses(self._expected) & self._is_lacking).sum() >= FEWEST_FOUND)
 
     def plain_loss(self, targets: Tensor) -> Tensor:
-        return self._reading.loss(self._read(self._twin.child(self._real, 0)), self._reading.truths(targets))
+        return self._reading.loss(self._read(self._twin.child(self._real)), self._reading.truths(targets))
 
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
         """The recall that is lost if the final model's chances are true, on the worst of the three kinds of row.
@@ -189,7 +189,7 @@ class ClassStandIns(StandIns):
         classes = torch.multinomial(chances, SET_ROWS, replacement=True, generator=self._random)
         made = make_rows(self._twin, self._reading, self._real, classes, self._random)
         assert made
-        return made.rows
+        return made
 
 
 def _joined(first: Inputs, second: Inputs) -> Inputs:

@@ -17,9 +17,9 @@ from skerry.data.devices import tolerated
 from skerry.errors import BadInput
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.personal.odds import Reading
 from skerry.learning.personal.stand_ins import ClassStandIns, StandIns
-from skerry.learning.retention.odds import Reading
-from skerry.learning.retention.twin import Inputs, Twin
+from skerry.learning.personal.twin import Inputs, Twin
 from skerry.learning.spectral_norms import SpectralNorms
 from skerry.learning.whole import rows
 from skerry.tasks.contract import Parts
@@ -80,7 +80,7 @@ def _stand_ins(
     twin, scales = Twin(final, model), [each.values for each in scalers_of(model) if not each.scaling.outputs]
     if gradients.objective.kind == "quantities":
         return None if objective.contract.outputs else StandIns(twin, real, scales, seed)
-    reading = Reading.of(objective, twin.child(real, 0))
+    reading = Reading.of(objective, twin.child(real))
     counts = torch.zeros(reading.classes, device=reading.device)
     for batch in islice(_batches(gradients, seed, balances=False), COUNTED_BATCHES):
         counts += reading.truths(objective.targets(batch)).nansum((0, 1))

@@ -1,29 +1,24 @@
 """One worker's sites in sketched passes and in the seal, with the shipped aligner."""
 
 import copy
-import dataclasses
 import random
 from collections.abc import Collection, Container, Mapping, Sequence
 from functools import partial
-from pathlib import Path
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
+from torch import Tensor
 
 from skerry.data.batches import Data, row_count
 from skerry.formats.align import Turn
 from skerry.formats.class_shares import Present
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Assessment
-from skerry.formats.withheld import Withheld
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
-from skerry.learning.align.parents_classes import Maker, add_made_rows
 from skerry.learning.align.shared import Handover, SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.pass_record import PassRecord
-from skerry.learning.retention import keeper
 from skerry.learning.simulate.pooled import CellGradients
 from skerry.learning.simulate.site import classes_of
 from skerry.learning.simulate.trial import Setup, Trial
@@ -47,15 +42,6 @@ def deaths_of(trial: Trial, draws: random.Random) -> dict[int, float]:
     return {site: draws.uniform(-0.5, 1) for site in dying}
 
 
-def keep_parent(setup: Setup, model: nn.Module) -> None:
-    """For a model that many sites share: one census counts the batches of all, and the first stands for their size."""
-    if (trial := setup.trial).init_from:
-        first = setup.data(setup.info(0))
-        keeper.keep(
-            model, partial(copy.deepcopy, setup.initial), setup.task.objective_for, row_count(first), trial.sites
-        )
-
-
 class Members:
     """One worker's part of every cell, or some whole cells if those are pooled. Its members share one model."""
 
@@ -68,7 +54,6 @@ class Members:
         self._model = model = copy.deepcopy(setup.initial)
         torch.manual_seed(trial.seed + worker)
         load_tensors(model, averaged)
-        keep_parent(setup, model)
         self._average, initial = state_of(model), state_of(setup.initial)
         self.shared = shared = SharedModel(
             plan,
@@ -160,10 +145,12 @@ class Members:
         model, training = self._model, self._setup.training
         states = {"average": self._average}
         states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
+        if self._trial.init_from and not layout_of(model).inheritance.unlike:
+            states = {"final": self._average, **states, "parent": state_of(self._setup.initial)}
         said = []
         for site, data in self._rows.items():
             if site.index not in self._deaths:
-                sums = self._sums(Judging(site, row_count(data), training, model, states, adjusts))
+                sums = Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
                 said.append(testimony(site.index, records.get(site.index, PassRecord()).counted(sums)))
         return added(said)
 
@@ -174,15 +161,6 @@ class Members:
             Record(site.index, b"", row_count(data), 0, classes=classes_of(data, objective) if has_absences else b"")
             for site, data in self._rows.items()
         ]
-
-    def _sums(self, judging: Judging) -> Withheld:
-        gradients, layout, parent = self._gradients(judging.site), layout_of(self._model), self._setup.initial
-        if not self._trial.init_from or layout.inheritance.unlike:
-            return judging.by_task(gradients)
-        maker = Maker(judging.site.index, layout, lambda: copy.deepcopy(parent), lambda: Path(self._trial.init_from))
-        states = {"final": self._average, **judging.states, "parent": state_of(parent)}
-        sums = dataclasses.replace(judging, states=states).by_task(gradients)
-        return add_made_rows(sums, maker, self._model, gradients, states)
 
     def _gradients(self, site: SiteInfo) -> TaskGradients:
         return self._setup.gradients(self._model, self._rows[site], site)

@@ -18,7 +18,6 @@ from skerry.learning.gradient_mean import GradientMean
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import Unmoved
-from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.statistics.panel import Profile
@@ -27,6 +26,7 @@ from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
 from skerry.validation.labels import stated_labels
+from skerry.validation.split import NO_CUT
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
@@ -49,7 +49,9 @@ class Site:
         self.away = not self.takes_part
         self.objective = setup.task.objective(setup.initial, data)
         labels = partial(stated_labels, data, self.objective)
-        self.data = data if trial.own_loop else setup.withholding(self.info).cut(data, labels).training(data)
+        cut = NO_CUT if trial.own_loop else setup.withholding(self.info).cut(data, labels)
+        data, cut, _ = setup.keeping(self.info, writes=True).added_to(data, cut, setup.task)
+        self.data = cut.training(data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
         self._readings = setup.readings(self.data) if self.takes_part else Readings()
@@ -116,15 +118,7 @@ class Site:
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
         self.model = copy.deepcopy(self.setup.initial).train()
-        if has_parent := bool(trial.init_from):
-            keeper.keep(
-                self.model,
-                lambda: copy.deepcopy(self.setup.initial),
-                task.objective_for,
-                self.rows,
-                trial.sites,
-                self.index,
-            )
+        has_parent = bool(trial.init_from)
         build_optimizer = task.build_optimizer if trial.optimizer == "task" else self._build_optimizer
         self.recipe: Recipe | OwnLoop
         if trial.own_loop:
@@ -166,9 +160,8 @@ class OwnLoop:
         self._loss, self._model, self.optimizer, self._shocks = loss, model, optimizer, Shocks()
 
     def step(self, batch: Any, progress: float) -> None:
-        torch.autograd.backward(self._loss(self._model, keeper.see(self._model, batch)))
+        torch.autograd.backward(self._loss(self._model, batch))
         self._shocks.is_due = readings_of(self._model).is_far
         self._shocks.before_step(self._model.parameters())
-        keeper.add_gradient(self._model, is_step=True)
         self.optimizer.step()
         self.optimizer.zero_grad()

@@ -27,6 +27,7 @@ from skerry.formats.score import Metric
 from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import WholeSettings
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.kept import Keeping
 from skerry.learning.simulate.real import RealRun
 from skerry.learning.statistics.balance import pooled_mix
 from skerry.learning.whole.choosing import POOL
@@ -108,6 +109,8 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     trained: Count | None = None  # only an even sample of so many sites trains and is averaged. All of them align
     seed: int = 0
     init_from: str = ""  # the file of a parent model
+    kept: str = ""  # a folder in which the sites keep rows for the next month
+    parents_kept: str = ""  # that of the month which made the parent
     steps: Count = DEFAULT_STEPS  # of the fastest site
     train: bool = True  # or else the average is the initial model, with the scales of pooled rows
     slowest: Annotated[float, Meta(gt=0, le=1)] = 1.0  # sites' speeds are spread down to this share of the fastest
@@ -209,7 +212,14 @@ class Setup:
 
     def gradients(self, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> TaskGradients:
         batch_rows = self.real.batch_rows if self.real else batch_rows
-        return TaskGradients(self.task, model, data, site, batch_rows, self.withholding(site))
+        if self.trial.parents_kept:
+            self.task.objective(model, data)  # which settles what it predicts
+        return TaskGradients(self.task, model, data, site, batch_rows, self.withholding(site), None, self.keeping(site))
+
+    def keeping(self, site: SiteInfo, *, writes: bool = False) -> Keeping:
+        path, earlier = (Path(each, site.name, "rows.pt") for each in (self.trial.kept, self.trial.parents_kept))
+        has_earlier = self.trial.parents_kept and earlier.exists()
+        return Keeping(path if writes and self.trial.kept else None, [earlier] if has_earlier else [])
 
     def withholding(self, site: SiteInfo) -> Withholding:
         return Withholding(site, self.training.least_rows, self.training.withhold or None)

@@ -20,7 +20,6 @@ from skerry.errors import BadInput
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.influence.fit import ENOUGH_ROWS, fit_of
-from skerry.learning.retention.keeper import census_of
 from skerry.learning.whole.choosing import Batch, Pool, is_mean_of_rows, weighted
 from skerry.learning.whole.rows import draws, labels_of
 from skerry.tasks.scoring import evaluating
@@ -124,7 +123,7 @@ class TaskSource:
     def choose(self, rows: int, pool: int, has_time: Callable[[], bool]) -> Loss:
         """That many for the next pass, from up to `pool` times as many. Returns the pool's loss if any were chosen."""
         gradients, size, self._chosen = self._gradients, self._batch_rows, []
-        if pool == 1 or not (draws := self._batches) or census_of(self._model):
+        if pool == 1 or not (draws := self._batches):
             return Loss()
         batches, data = max(1, round(rows / size)), gradients.training_rows
         with tolerated(), evaluating(self._model):

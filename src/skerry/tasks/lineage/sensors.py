@@ -37,6 +37,18 @@ def old_by_names(parents: Names, ours: Names) -> Tensor | None:
     return is_old.view(row_shape(ours))
 
 
+def placed_by_names(old: Tensor, names: Names, rows: Tensor, ours: Names) -> Tensor:
+    """`rows` with the values of `old` wherever that has the same feature and step. `old` if either was reshaped."""
+    if (old.shape[1:], rows.shape[1:]) != (row_shape(names), row_shape(ours)):
+        return old
+    before, steps = [*map(column_key, names.features)], min(names.window or 1, ours.window or 1)
+    ours_by_step, old_by_step = (each.view(len(each), -1, each.shape[-1]) for each in (rows, old))
+    for place, key in enumerate(map(column_key, ours.features)):
+        if key in before:
+            ours_by_step[:, -steps:, place] = old_by_step[:, -steps:, before.index(key)]
+    return rows
+
+
 def old_if_last(shape: Shape) -> Iterator[tuple[int, Tensor]]:
     """Each way in which new sensors could have been put last, with its axis."""
     for axis, size in enumerate(shape):

@@ -8,12 +8,9 @@ from torch import nn
 from skerry.fleet.bundle import Bundle
 from skerry.formats.withheld import LACKS, Withheld
 from skerry.learning.align.judging import Judging
-from skerry.learning.align.parents_classes import Maker, add_made_rows
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tensors.state import State
 from skerry.trainer.evidence import keep_evidence
-from skerry.trainer.initial import site_task
-from skerry.trainer.private_model import private_model
 from skerry.trainer.scoring import parents_state, scores_parent, site_info
 
 
@@ -35,17 +32,8 @@ def judge(
     site, training = site_info(bundle), bundle.plan.training
     judging = Judging(site, rows, training, model, states, adjusts, bundle.index, not scores_parent(bundle))
     sums = judging.by_task(gradients)
-    if "parent" in states:
-        sums = add_made_rows(sums, maker_of(bundle, model), model, gradients, {"final": average, **states})
     for lack, cause in judging.lacks.items():
         with suppress(OSError):
             print(f"skerry: judging the correction, this site {LACKS[lack]}: {cause!r}", file=sys.stderr)
     keep_evidence(bundle, judging.judged, states.get("final"))
     return sums
-
-
-def maker_of(bundle: Bundle, model: nn.Module) -> Maker:
-    def spare_model() -> nn.Module | None:
-        return private_model(bundle, site_task(bundle), model)
-
-    return Maker(bundle.index, bundle.plan.layout, spare_model, lambda: bundle.readable_parent())

@@ -7,7 +7,6 @@ from typing import Any
 
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.retention import keeper
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.trainer.intake import Intake
 from skerry.trainer.loss_check import LossCheck
@@ -54,7 +53,6 @@ class GradientSource:
     def watching(self, batch: Any) -> AbstractContextManager[None]:
         """Around the loop's work on each batch that trains."""
         if self.loop:
-            keeper.see(self._trainee.model, batch)
             self._trainee.rows = self.loop.rows
         return self._check.around(batch, self._trainee.steps) if self._check else nullcontext()
 

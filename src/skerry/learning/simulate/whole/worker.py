@@ -13,7 +13,6 @@ from skerry.data.batches import row_count
 from skerry.formats.class_shares import Present
 from skerry.learning.resting import RestingInPasses
 from skerry.learning.simulate.fleet import Shard
-from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.products import quick_products
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.whole.member import Member
@@ -54,7 +53,6 @@ class Worker:
         self._device = torch.device(trial.whole.device or ("cuda" if torch.cuda.is_available() else "cpu"))
         self._model = model = copy.deepcopy(setup.initial).to(self._device)
         load_tensors(model, base)
-        keep_parent(setup, model)
         resting = RestingInPasses(model, state_of(model), state_of(setup.initial), unmoved)
         self._replica = Replica(model, self._settings, resting=resting, contract=setup.task.contract)
         self._blocks, self._members = self._replica.blocks, dict[int, Member]()

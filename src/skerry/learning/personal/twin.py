@@ -13,9 +13,7 @@ from torch import Tensor, nn
 
 from skerry.data.devices import ranges_checked, tolerated
 from skerry.data.nested import leaves, with_leaves
-from skerry.learning.retention.codes import FoundCodes, MovedCodes, Place
-from skerry.tasks.batchnorm import BatchNorm
-from skerry.tasks.conversion import scalers_of
+from skerry.learning.personal.codes import FoundCodes, MovedCodes, Place
 
 Call = tuple[Sequence[Any], dict[str, Any]]  # arguments and keywords
 Moves = dict[Place, Tensor]
@@ -51,27 +49,17 @@ class Inputs:
 
 
 class Twin:
-    """`parent` is a model like the site's, which holds the run's initial weights and is given away."""
+    """`parent` is a model like the site's, which holds the final weights and is given away."""
 
     def __init__(self, parent: nn.Module, model: nn.Module) -> None:
         self._parent, self._model = parent.to(next(model.parameters()).device).eval().requires_grad_(False), model
         self._rows, self._codes = Inputs(((), {}), 0), set[Place]()
         self._seen: Moves | None = None
-        self._real_rows = 0
-        for name, module in parent.named_modules():
+        for module in parent.modules():
             if isinstance(module, nn.RNNBase):  # cuDNN has no gradient in eval mode
                 module.training, module.dropout = True, 0.0
-            elif isinstance(module, BatchNorm) and module.track_running_stats:
-                module.register_forward_pre_hook(partial(self._renormalised, model.get_submodule(name)))
-
-    def follow_scales(self) -> None:
-        """Where a sensor's units have changed, the parent's weights fit only the run's own scales."""
-        for ours, theirs in zip(scalers_of(self._parent), scalers_of(self._model), strict=True):
-            if not ours.values.equal(theirs.values):
-                ours.values.copy_(theirs.values)
 
     def parent(self, rows: Inputs) -> Any:
-        self._real_rows = 0
         args, kwargs = self._moved(rows)
         return self._run(partial(self._parent, *args, **kwargs))
 
@@ -81,9 +69,8 @@ class Twin:
             return True
         return False
 
-    def child(self, rows: Inputs, real_rows: int) -> Any:
-        """With the site's weights, which get the gradient. The last rows are real ones."""
-        self._real_rows = real_rows
+    def child(self, rows: Inputs) -> Any:
+        """With the site's weights, which get the gradient."""
         tensors = dict(self._model.named_parameters()) | dict(self._model.named_buffers())
         args, kwargs = self._moved(rows)
         return self._run(partial(torch.func.functional_call, self._parent, tensors, tuple(args), kwargs))
@@ -91,7 +78,7 @@ class Twin:
     @torch.enable_grad()
     def movable(self, rows: Inputs) -> Moves:
         """The values of each reading and code that has one for each row. A table of positions has not."""
-        found, self._real_rows = [], 0
+        found = []
         for some in (rows, rows[torch.arange(rows.count - 1)]):
             self._seen = seen = Moves()
             args, kwargs = self._moved(some)
@@ -120,16 +107,3 @@ class Twin:
             self._seen[key] = values.detach().clone()
             values = values.detach().requires_grad_()
         return values + self._rows.moves[key].to(values.dtype) if key in self._rows.moves else values.clone()
-
-    def _renormalised(self, own: nn.Module, norm: Any, args: tuple[Tensor, ...]) -> tuple[Tensor] | None:
-        """The same values, with the gradient of a layer whose statistics follow the real rows (Ioffe 2017).
-
-        Without that the gradient asks for shifts that training normalises away, and so never stops asking.
-        """
-        if not (self._real_rows > 1 and own.training):
-            return None
-        values, axes = args[0], [0, *range(2, args[0].ndim)]
-        real = values[-len(values) * self._real_rows // self._rows.count :]
-        variance, mean = torch.var_mean(real.float(), axes, correction=0, keepdim=True)
-        centre, spread = norm.running_mean.view(mean.shape), (variance + norm.eps).sqrt()
-        return (((values - centre - (mean - mean.detach())) * (spread.detach() / spread) + centre).to(values.dtype),)

@@ -29,7 +29,7 @@ class MovedCodes(TorchFunctionMode):
         self._move, self.places, self._counts = move, places, Counter[str]()
 
     def run(self, model: Callable[[], Any]) -> Any:
-        """The keeper hides its functions from whatever watches a loop's. They stay hidden from all but this."""
+        """Its functions are hidden from whatever else watches them."""
         with torch._C._EnableTorchFunction(), self:
             return model()
 

@@ -10,8 +10,6 @@ from torch.nn import functional
 
 from skerry.tasks.objective import Objective
 
-LEAST_SPAN = 2.5  # between a typical row's highest and lowest logits
-
 
 @dataclass(frozen=True)
 class Reading:
@@ -24,7 +22,6 @@ class Reading:
     classes: int  # or flags
     scores: Callable[[Any], Tensor]  # the contract's outputs, in what the model returns
     device: torch.device
-    is_mirrored: bool = False  # its logits are those of each flag being down
 
     @classmethod
     def of(cls, objective: Objective, result: Any) -> "Reading":
@@ -35,7 +32,7 @@ class Reading:
 
     def logits(self, result: Any) -> Tensor:
         scores = self.scores(result).float()
-        return (-scores if self.is_mirrored else scores).reshape(len(scores), -1, self.classes)
+        return scores.reshape(len(scores), -1, self.classes)
 
     def odds(self, logits: Tensor) -> Tensor:
         if self.has_flags:
@@ -53,16 +50,6 @@ class Reading:
         is_missing = (targets < 0) | (targets >= self.classes)
         truths = functional.one_hot(targets.masked_fill(is_missing, 0).long(), self.classes).float()
         return truths.masked_fill(is_missing[..., None], torch.nan).reshape(shape)
-
-    def is_decided(self, logits: Tensor) -> bool:
-        """Not where they come from a new layer."""
-        spans = -2 * logits if self.has_flags else logits.amax(-1) - logits.amin(-1)
-        return bool(spans.abs().nanmedian() > LEAST_SPAN)
-
-    def is_right(self, odds: Tensor, truths: Tensor) -> Tensor:
-        """For each row, in most of its places."""
-        hits = (odds > 0) == truths if self.has_flags else truths.gather(-1, odds.argmax(-1, keepdim=True)) == 1
-        return (hits.flatten(1).float().mean(1) > 0.5) & odds.flatten(1).isfinite().all(1)
 
     def loss(self, logits: Tensor, truths: Tensor) -> Tensor:
         """The cross-entropy of a row, added up over its flags."""

@@ -1,0 +1,287 @@
+"""Real rows that a site keeps from one run for the next, so that a model does not forget what is absent this month.
+
+Each run writes one file at each site: a sample of every class, taken evenly from this month and from those before.
+A run with a parent adds the last file's rows to its own. They keep the use that they had, so a row that judged never
+trains. They never leave the site. See journal/kept-rows.md.
+"""
+
+import math
+import time
+import zipfile
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from pickle import UnpicklingError
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import functional
+
+from skerry.data.batches import Data, row_count, take
+from skerry.data.joined import Columns, appended, columns_of, joined, some_of
+from skerry.data.nested import size_bytes
+from skerry.data.skipping import Guarded
+from skerry.formats.lineage import Names
+from skerry.storage.files import replacing
+from skerry.storage.patience import patiently
+from skerry.tasks.failures import describe_error
+from skerry.tasks.lineage.sensors import placed_by_names
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective
+from skerry.tasks.undo import random_state_kept, seed_random_state
+from skerry.tensors.scales import Floats
+from skerry.validation.copies import MISLEADING
+from skerry.validation.draw import GAP, JUDGES, STEERS, TRAINS
+from skerry.validation.labels import READING_S
+from skerry.validation.reading import Indexes, Reader
+from skerry.validation.split import HEAVIEST, Cut
+
+CLASS_ROWS = 4096
+MOST_ROWS = {TRAINS: 65_536, JUDGES: 2048, STEERS: 512}  # of all classes together
+MOST_BYTES = 256 << 20  # of the rows of one use
+LEAST_DRAWS, MOST_DRAWS = 1 / 7, 1.0  # of kept rows for each of this month's, before scarce classes are topped up
+LIFT = 0.5  # on top of the share of a class that has no new rows, since rows that the model knows push it less
+FILES_KEPT, FORMAT = 3, 1
+READ_ROWS = 256  # at a time
+
+
+class Kept(NamedTuple):
+    """Each tensor and each column has an entry for each row."""
+
+    columns: Columns
+    groups: Tensor  # see `_Grouping`
+    uses: Tensor
+    ages: Tensor  # in runs
+    shares: Tensor  # of its group among the rows of its month
+
+    def some(self, places: Tensor) -> "Kept":
+        return Kept(some_of(self.columns, places), *(each[places] for each in self[1:]))
+
+    def thinned(self, row_bytes: float) -> "Kept":
+        return self.some(_evenly(self.groups, self.uses, self.ages, row_bytes))
+
+
+class WithKept(NamedTuple):
+    data: Data
+    cut: Cut
+    problem: str | None = None
+
+
+@dataclass(frozen=True)
+class Keeping:
+    """The first of the `earlier` files that is whole counts. Without a `path`, this month's rows are not kept."""
+
+    path: Path | None = None
+    earlier: Sequence[Path] = ()
+
+    def added_to(self, data: Data, cut: Cut, task: Task) -> WithKept:
+        """Also writes this run's file. Whatever goes wrong costs only the kept rows, and is returned as a problem."""
+        found, problems = WithKept(data, cut), list[str]()
+        if not (self.path or self.earlier):
+            return found
+        try:
+            with random_state_kept():
+                seed_random_state([0])
+                new, places, read, row_bytes = _sample(data, cut, task.meaning)
+                old, source = self._read(new, task, problems)
+                if old and len((old := _that_are_gone(old, data, read, task).thinned(row_bytes)).uses):
+                    found = WithKept(
+                        joined(data, old.columns, int(read[0])), _cut_with(cut, old, new, places, row_count(data))
+                    )
+                    both = (torch.cat(pair) for pair in zip(old[1:], new[1:], strict=True))
+                    new = Kept(appended(old.columns, new.columns), *both).thinned(row_bytes)
+            if self.path:
+                self._write(self.path, new, task, source)
+        except Exception as error:
+            problems.append(f"it cannot keep rows from month to month: {describe_error(error)}")
+        return found._replace(problem=next(iter(problems), None))
+
+    def _read(self, new: Kept, task: Task, problems: list[str]) -> tuple[Kept | None, Path | None]:
+        """Raises if the disk fails, so that no file is written which lacks the earlier months."""
+        for path in self.earlier:
+            try:
+                stored = patiently(lambda: _load(path))  # noqa: B023
+            except (zipfile.BadZipFile, UnpicklingError, RuntimeError):
+                problems.append(f"the rows that it kept in {path.name} are damaged")
+                continue
+            old = Kept(**stored["rows"])
+            if columns := _fitted(old.columns, new.columns, stored, task):
+                return old._replace(columns=columns, ages=old.ages + 1), path
+            problems.append(
+                f"the rows that it kept in {path.name} have another form than this month's, so the model may forget "
+                "them. Include earlier months' files once"
+            )
+            return None, path
+        return None, None
+
+    def _write(self, path: Path, kept: Kept, task: Task, source: Path | None) -> None:
+        names = msgspec.to_builtins(next(iter(task.names), None))
+        with replacing(path, mode=0o600) as draft:
+            torch.save({"format": FORMAT, "predicts": task.kind, "names": names, "rows": kept._asdict()}, draft)
+        for each in newest_first(path.parent)[FILES_KEPT:]:
+            if each not in (path, source):
+                each.unlink()
+
+
+def newest_first(folder: Path) -> list[Path]:
+    return sorted(folder.glob("*.pt"), key=lambda path: -path.stat().st_mtime)
+
+
+def _load(path: Path) -> Any:
+    with zipfile.ZipFile(path) as archive:
+        if archive.testzip():
+            raise zipfile.BadZipFile
+    return torch.load(path, weights_only=True)
+
+
+class _Grouping:
+    """A row's group is its rarest class, or the rarest of its flags that is in its less usual state, counted from 1.
+
+    Any other row is in group 0. So are all rows of quantities.
+    """
+
+    def __init__(self, objective: Objective) -> None:
+        self._objective, self._counts = objective, torch.zeros(0)
+
+    def of(self, data: Data, indexes: Tensor) -> Iterator[tuple[Tensor, Tensor]]:
+        """The usable rows, and their groups. A batch does not say which it lacks, so it is then read in parts."""
+        if (batch := take(data, indexes)) is None:
+            return
+        if (data.last_rows if isinstance(data, Guarded) else len(indexes)) < len(indexes):
+            for some in indexes.chunk(16):
+                yield from self.of(data, some)
+        elif self._objective.kind in ("classes", "flags"):
+            yield indexes, self._groups(self._objective.targets(batch).cpu(), len(indexes))
+        else:
+            yield indexes, torch.zeros_like(indexes)
+
+    def _groups(self, targets: Tensor, rows: int) -> Tensor:
+        if len(targets) != rows:  # its first axis is that of time
+            return torch.zeros(rows, dtype=torch.int64)
+        if are_flags := self._objective.kind == "flags":
+            targets = targets.reshape(rows, -1, targets.shape[-1] if targets.ndim > 1 else 1)
+            targets = (2 * torch.arange(targets.shape[-1]) + (targets > 0.5)).where(targets.isfinite(), -1)
+        codes = targets.reshape(rows, -1).long()
+        counts = codes[codes >= 0].bincount(minlength=max(len(self._counts), int(codes.max()) + 2, 2))
+        self._counts = counts + functional.pad(self._counts, (0, len(counts) - len(self._counts)))
+        rarities, counts_as = self._counts[codes.clamp(min=0)], codes >= 0
+        if are_flags:
+            counts_as &= rarities < self._counts[codes.clamp(min=0) ^ 1]
+        rarest = rarities.where(counts_as, math.inf).argmin(1, keepdim=True)
+        return (1 + codes.gather(1, rarest)[:, 0]).where(counts_as.any(1), 0)
+
+
+def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, Tensor, float]:
+    """Of this month's rows, with their indexes, all that were read, and a row's size.
+
+    Of a slow Dataset it reads a random part.
+    """
+    uses = torch.full((row_count(data),), TRAINS, dtype=torch.uint8)
+    uses[cut.untrained] = GAP
+    if cut.doubt not in MISLEADING:
+        uses[cut.steering], uses[cut.judging] = STEERS, JUDGES
+    order = torch.randperm(len(uses))
+    grouping, parts = _Grouping(objective), list[tuple[Tensor, Tensor]]()
+    for some_uses in (uses == TRAINS, uses != TRAINS):
+        end_s = time.monotonic() + READING_S
+        for some in torch.split(order[some_uses[order]], READ_ROWS):
+            parts += grouping.of(data, some) if len(some) and time.monotonic() < end_s else ()
+    read, groups = map(torch.cat, zip(*parts, strict=True))
+    uses, row_bytes = uses[read], size_bytes(columns_of(data, read[:16])) / len(read[:16])
+    shares = groups[uses == TRAINS].bincount(minlength=int(groups.max()) + 1) / (uses == TRAINS).sum()
+    chosen = _evenly(groups, uses, ages := torch.zeros_like(read), row_bytes)
+    columns = columns_of(data, read[chosen])
+    kept = Kept(columns, groups[chosen], uses[chosen], ages[chosen], shares[groups[chosen]])
+    return kept, read[chosen], read, row_bytes
+
+
+def _evenly(groups: Tensor, uses: Tensor, ages: Tensor, row_bytes: float) -> Tensor:
+    """The rows that there is room for. Groups take turns, and so do the months within each."""
+    chosen = []
+    for use, most in MOST_ROWS.items():
+        rows = (uses == use).nonzero()[:, 0]
+        rows = rows[_ranks(groups[rows] * (1 + ages.max()) + ages[rows]).argsort(stable=True)] if len(rows) else rows
+        ranks, order = _ranks(groups[rows]).sort(stable=True)
+        chosen.append(rows[order[ranks < CLASS_ROWS][: min(most, int(MOST_BYTES / max(row_bytes, 1)))]])
+    return torch.cat(chosen)
+
+
+def _ranks(keys: Tensor) -> Tensor:
+    """How many before each have the same key."""
+    ordered, order = keys.sort(stable=True)
+    return torch.empty_like(order).scatter_(0, order, torch.arange(len(keys)) - torch.searchsorted(ordered, ordered))
+
+
+def _fitted(old: Columns, new: Columns, stored: Any, task: Task) -> Columns | None:
+    """In this month's form. New sensors get the readings of random rows of this month, and new flags are down."""
+    if old.keys() != new.keys() or stored["predicts"] != task.kind:
+        return None
+    old, before = {name: old[name] for name in new}, msgspec.convert(stored["names"], Names | None)
+    features, donors, labels, like = old.get("/0"), new.get("/0"), old.get("/1"), new.get("/1")
+    if before and task.names and isinstance(features, Tensor) and isinstance(donors, Tensor):
+        drawn = donors[torch.randint(len(donors), (len(features),))]
+        old["/0"] = placed_by_names(features, before, drawn, task.names[0])
+    if task.kind == "flags" and len(new) == 2 and isinstance(labels, Tensor) and isinstance(like, Tensor):
+        added = like[0].numel() - labels[0].numel() if labels.ndim <= like.ndim == 2 else 0
+        old["/1"] = functional.pad(labels.reshape(len(labels), -1), (0, added)) if added > 0 else labels
+    pairs = ((old[name], each) for name, each in new.items() if isinstance(each, Tensor))
+    return old if all(isinstance(x, Tensor) and x.shape[1:] == y.shape[1:] for x, y in pairs) else None
+
+
+def _that_are_gone(old: Kept, data: Data, read: Tensor, task: Task) -> Kept:
+    """Not those that are among this month's rows too, nor those of a retired class."""
+    reader, own = Reader(both := joined(data, old.columns, int(read[0]))), row_count(data)
+    is_here = np.isin(reader.keys(np.arange(own, row_count(both))), reader.keys(read.numpy()))
+    return old.some(torch.from_numpy(np.flatnonzero(~is_here & ~_are_of(old.groups, task.contract.retired, task))))
+
+
+def _are_of(groups: Tensor, outputs: Collection[int], task: Task) -> NDArray[np.bool_]:
+    return np.isin((groups.numpy() - 1) // (2 if task.kind == "flags" else 1), list(outputs))
+
+
+def _cut_with(cut: Cut, old: Kept, new: Kept, places: Tensor, own_rows: int) -> Cut:
+    """Kept rows count in the scores, and in steering, as much as they do in training."""
+    training, old_places = own_rows - len(cut.untrained), own_rows + torch.arange(len(old.uses))
+    draws = min(max(int((old.uses == TRAINS).sum()) / training, LEAST_DRAWS), MOST_DRAWS)
+    of_old, of_new = _wanted(old, new, draws)
+    steering = _drawn(*_counted(old, old_places, STEERS, len(cut.steering) * of_old))
+    judging, weights = _counted(old, old_places, JUDGES, max(1, len(cut.judging)) * of_old)
+    more = _counted(old, old_places, TRAINS, training * of_old), _counted(new, places, TRAINS, training * of_new)
+    all_weights = np.concatenate([cut.weights, weights.clip(1e-3, HEAVIEST)])
+    return cut._replace(
+        steering=np.concatenate([cut.steering, np.unique(steering)]),
+        judging=np.concatenate([cut.judging, judging]),
+        weights=all_weights / (all_weights.mean() if len(all_weights) else 1),
+        evenly=np.concatenate([cut.evenly, np.unique(_drawn(judging, weights))]),
+        untrained=np.concatenate([cut.untrained, old_places]),
+        more=np.concatenate([_drawn(*each) for each in more]),
+    )
+
+
+def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats]:
+    """How many kept rows of each group train for each row of this month, and how many more of this month's own.
+
+    A group then counts as it does in this month or as it did before, whichever is more.
+    """
+    width = 1 + int(max(old.groups.max(), new.groups.max()))
+    now = np.zeros(width)
+    now[new.groups.numpy()] = new.shares
+    before = (old.groups.bincount(old.shares, width) / old.groups.bincount(minlength=width).clamp(1)).numpy()
+    before = before / max(1, before.sum())
+    fall, rise = (before - now).clip(0), (now - before).clip(0)
+    return draws * before + fall * (1 + LIFT * (1 + draws) * fall / before.clip(1e-9)), draws * rise
+
+
+def _counted(rows: Kept, places: Tensor, use: int, totals: Floats) -> tuple[Indexes, Floats]:
+    """The rows of one use, by their groups, and how often each counts if every group is to have its total."""
+    groups, order = rows.groups[rows.uses == use].sort(stable=True)
+    counts = groups.bincount(minlength=len(totals)).clamp(1).numpy()
+    return places[rows.uses == use][order].numpy(), (totals / counts)[groups.numpy()]
+
+
+def _drawn(rows: Indexes, times: Floats) -> Indexes:
+    return rows.repeat(np.diff(times.cumsum().round(), prepend=0).astype(np.int64))
