@@ -15,6 +15,7 @@ from simulator.fleet import Event, Fleet, simulate
 from simulator.loop import Livelock
 from simulator.plans import HOUR_S, Setting, planned_passes, with_seating
 from simulator.scenario import Outcome
+from simulator.stand_ins import weight_of
 from simulator.summary import summary
 from simulator.visit_checks import mean_steps
 from skerry.formats.plan import Plan
@@ -84,6 +85,9 @@ def demand_progress(fleet: Fleet, weather: Weather, by_s: float, passes_share: f
     manifest, planned = fleet.finals[0].manifest, planned_passes(plan)
     passes = sum(correction.passes for correction in manifest.corrections)
     require(passes >= passes_share * planned, f"progress: {passes} of {planned} passes; {manifest.cut_short}")
+    dead = sum(weight_of(machine.site) for machine in fleet.machines if machine.is_dead)
+    is_excused = dead > plan.may_miss * sum(each.weight for each in manifest.contributors)
+    require(not manifest.unheard or is_excused, f"progress: `verify` would fail the model for {manifest.unheard}")
     steps = mean_steps(fleet, manifest) + plan.align.sums.closing_passes if plan.align.visits else passes
     require(steps >= passes_share * planned, f"progress: {steps:.1f} steps in {passes} passes, of {planned}")
     within_s = FINISHING_SPELLS * max(weather.spell_s, plan.link.patience_s) + plan.align.duration_s
