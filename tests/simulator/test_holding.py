@@ -257,3 +257,12 @@ def test_whole_passes_wait_for_a_site_that_reaches_only_one_mate(own_classes):
         assert HELD in waits(fleet) and fleet.annals.most_passes <= 7
         heal()
         assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+@pytest.mark.parametrize(("offline", "is_held"), [(0, True), (0.2, False)])
+def test_the_passes_do_not_wait_for_the_share_that_the_plan_expects_to_be_offline(offline, is_held):
+    with fleet_of(True, 2, offline=offline) as (fleet, trouble):
+        make_passes(fleet, 2)
+        trouble.crash(heaviest(fleet), power_loss=True)
+        run_to(fleet, "aligned")
+        assert bool(fleet.events("passes_held")) == is_held

@@ -167,10 +167,9 @@ def test_a_quick_finish_keeps_its_passes_while_trainers_hang_for_some_minutes(mo
     assert not outcome.broken
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after --quick, sites that are down get a short wait")
 def test_a_quick_finish_keeps_its_passes_through_a_power_cut_at_the_only_cell_that_has_them():
     with sealing(makers=lambda _: (1,)) as (fleet, trouble):
-        fleet.run_until(lambda: fleet.events("sealing"), 24 * HOUR_S)
+        fleet.run_until(lambda: len(fleet.events("sealing")) == 12, 24 * HOUR_S)  # so its bytes are on their disks
         restarts = [trouble.crash(site, power_loss=True) for site in fleet.plan.cells[1]]
         give_order(fleet, fleet.plan.cells[0][0], fleet.cutoff_s, quick=True)
         fleet.run_for(400)

@@ -230,6 +230,20 @@ def test_a_quick_order_without_trainers_ends_by_itself_or_sooner_after_giving_up
         assert sealed_passes(fleet) == [] and final(fleet).cut_short == UNSCORED
 
 
+@pytest.mark.parametrize("after_s", [1300, 1520])
+def test_giving_up_is_noticed_at_once_however_long_the_seal_has_waited(after_s):
+    with sealing(4, duration_s=20 * HOUR_S) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        for site in range(4):
+            trouble.break_trainer(site)
+        restart(trouble, range(4))
+        fleet.run_for(60)
+        give_order(fleet, 0, fleet.cutoff_s, quick=True)
+        assert not fleet.run_until(lambda: fleet.finals, after_s)
+        give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
+        assert fleet.run_until(lambda: fleet.finals, 120)
+
+
 @pytest.mark.parametrize("fault", ["trainers fail", "trainers hang", "full disks"])
 def test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart(fault):
     with sealing(5, 5, duration_s=4 * HOUR_S) as (fleet, trouble):

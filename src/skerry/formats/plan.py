@@ -43,6 +43,7 @@ class LinkPlan(Struct, frozen=True):
     congestion: Literal["cubic", "bbr", "reno"] = "cubic"
     billing: Literal["sent", "both"] = "sent"
     overlay_bytes: int = 0  # allowed for what the overlay itself sends at each site
+    offline: float | UnsetType = UNSET  # the share of the time for the mean site, if the fleet file states one
 
 
 class TrainingPlan(Struct, frozen=True):

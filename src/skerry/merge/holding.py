@@ -37,6 +37,8 @@ class Waits:
 
     An excluded site's classes have got into the average by gossip, so those that `met` it know them. It has had one
     wait, and gets only spare time.
+
+    `may_miss` is the share of the weight that gets no wait.
     """
 
     def __init__(
@@ -83,11 +85,12 @@ class Holding:
 
     def __init__(self, context: Context, schedule: AlignSchedule, clock: RunClock) -> None:
         self._context, self._schedule, self._clock, self._began_at = context, schedule, clock, 0.0
-        self.stakes = Waits(schedule, (), context.plan.may_miss)  # until the site has the average
+        self._may_miss = context.plan.may_miss + (context.plan.link.offline or 0)  # those come back by themselves
+        self.stakes = Waits(schedule, (), self._may_miss)  # until the site has the average
         self.changed = clock.moved  # also at any order
 
     def begin(self, records: Collection[Record], met: Collection[tuple[int, Meeting]]) -> None:
-        self.stakes = Waits(self._schedule, records, self._context.plan.may_miss, self._context.excuses.sites, met)
+        self.stakes = Waits(self._schedule, records, self._may_miss, self._context.excuses.sites, met)
         self._began_at = now()
 
     def left_s(self) -> float:

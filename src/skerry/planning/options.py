@@ -67,6 +67,7 @@ class Options:
         # Two losses in a row silence a TCP connection for nine round trips.
         patience_s = 10 * costs.round_trip_s + 3 + 200_000 / costs.rate_bytes_s
         self._link = LinkPlan(request.round_trip_s, request.packet_overhead_bytes, patience_s, request.congestion)
+        self._link = msgspec.structs.replace(self._link, offline=request.offline or msgspec.UNSET)
         self._grace_s = request.grace_s or max(2.5 * patience_s, 0.2 * request.layout.model_bytes / costs.rate_bytes_s)
 
     def at(self, bits: float | None) -> Option:

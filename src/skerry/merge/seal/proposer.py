@@ -4,7 +4,8 @@ The survey keeps any one site's clock or budget from ending aligning: nothing fo
 Judging waits for trainers that are scoring, and for any site whose score could turn the verdict round, either way:
 until the run's deadline, and for a least time beyond. It counts that time only while a quorum answers, and from the
 last progress. Surveys hand the total on, so that proposers which keep failing still come to an end.
-A quick order shortens the wait for sites that are down. It does not drop the passes for sites that still run.
+A quick order shortens the wait for sites that are down. It does not drop the passes for sites that still run,
+nor while the only sites that have them are down.
 """
 
 import asyncio
@@ -180,7 +181,8 @@ class Proposer:
             has_moved = state.chunks > most_chunks or found.weight > most_weight
             most_chunks, most_weight = max(most_chunks, state.chunks), max(most_weight, found.weight)
             mended_by = now() + LEAST_TRAINERS_S if state.trainerless else mended_by  # mending may take a restart
-            is_ailing = self._awaits_mending() and (now() < mended_by or bool(is_held and state.pending))
+            is_ailing = now() < mended_by or bool(state.pending if is_held else self._judged == 1)
+            is_ailing &= self._awaits_mending()
             is_ailing &= bool(candidate and (not is_held or (verdict.is_open and found.missing and not verdict.ships)))
             is_hurried = self._is_hurried(state.pending) and not is_ailing
             may_turn = bool(candidate and (not is_held or (verdict.is_open and found.missing)))

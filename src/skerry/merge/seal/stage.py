@@ -192,10 +192,22 @@ class Sealing:
             await self._until_turn(self.began_at, gaps)
             context.emit("proposing")
             try:
-                return self._voter.learn(await self._proposer.attempt(self._gap_s(self.began_at, now())))
+                return await self._propose(self._proposer, self._gap_s(self.began_at, now()))
             except NoQuorum:  # it may be this site's own fault, so others go first next time
                 gaps = gaps_before(len(order)) + context.random.random()
                 self._busy_until = max(self._busy_until, now())
+
+    async def _propose(self, proposer: Proposer, hold_s: float) -> None:
+        """A long wait is made of long requests, so an order to give up begins the attempt afresh."""
+
+        async def attempt(hold_s: float) -> None:
+            self._voter.learn(await proposer.attempt(hold_s))
+
+        if not self._order.gives_up.is_set():
+            await race(attempt(hold_s), self._order.gives_up.wait())
+            hold_s = self._context.patience_s
+        if not self._voter.seal():
+            await attempt(hold_s)
 
     async def _probe_at_last(self) -> None:
         """After a long wait, probes are hours apart. They would miss a link that has healed before the deadline."""
