@@ -18,6 +18,7 @@ from skerry.merge.seal.value import MISSED
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
 from skerry.verify.findings import not_judged
+from skerry.verify.use import use_checks
 from skerry.verify.wording import seal_rows
 from tests.contracts import CLASSES
 from tests.simulator.telling import contributors, run_to
@@ -217,3 +218,16 @@ def test_an_average_that_only_beat_the_passes_of_a_few_sites_is_not_taken_for_th
     manifest = fleet.finals[0].manifest
     assert manifest.judged_weight == sum(map(weight_of, order))
     assert (manifest.cut_short, manifest.is_unjudged, bool(manifest.refused)) == (MISSED, True, True)
+
+
+def test_a_correction_that_most_of_the_weight_only_scored_ships_and_fails_verify():
+    with aligning(5) as (fleet, trouble):
+        heavy, light = (order := sorted(range(5), key=weight_of))[3:], order[0]
+        run_to_pass(fleet, 2, site=light)
+        heal = trouble.isolate(heavy)
+        run_to(fleet, "sealing", site=light)
+        heal()
+        contributors(fleet)
+    manifest = fleet.finals[0].manifest
+    failed = [each.name for each in use_checks(manifest, None, None, None, trusted=False) if each.status == "failed"]
+    assert manifest.corrections and failed == ["heard"]

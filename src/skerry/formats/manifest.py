@@ -80,11 +80,12 @@ class Exclusion(Struct, frozen=True, array_like=True, tag=1):
 Decision = Record | Exclusion
 
 
-class Unheard(Struct, frozen=True):
+class Unheard(Struct, frozen=True, omit_defaults=True):
     """The sites that neither took part in the last passes nor scored their result."""
 
     share: float  # of the weight
     classes: tuple[int, ...] = ()  # the first few that only they have
+    have_returned: bool = False  # they did score it, but they have most of the weight, and the passes were over
 
 
 class Seal(Struct, frozen=True, array_like=True, tag=2):

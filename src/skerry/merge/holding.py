@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterable
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.formats.class_shares import Present
+from skerry.formats.lineage import MAY_MISS
 from skerry.formats.manifest import Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
@@ -85,7 +86,8 @@ class Holding:
 
     def __init__(self, context: Context, schedule: AlignSchedule, clock: RunClock) -> None:
         self._context, self._schedule, self._clock, self._began_at = context, schedule, clock, 0.0
-        self._may_miss = context.plan.may_miss + (context.plan.link.offline or 0)  # those come back by themselves
+        self._may_miss = min(context.plan.may_miss, MAY_MISS)  # spare time is free, whatever the contract allows
+        self._may_miss += context.plan.link.offline or 0  # those come back by themselves
         self.stakes = Waits(schedule, (), self._may_miss)  # until the site has the average
         self.changed = clock.moved  # also at any order
 

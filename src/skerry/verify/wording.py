@@ -79,6 +79,11 @@ def describe_fallback(manifest: Manifest) -> str:
 
 
 def describe_unheard(unheard: Unheard, form: Form) -> str:
+    if unheard.have_returned:
+        return (
+            f"sites with {unheard.share:.0%} of the weight missed the last passes. The model beats the "
+            "average, but passes with them would probably have made a better one. Run again, from this model"
+        )
     names = [form.outputs[each] if each < len(form.outputs) else str(each) for each in unheard.classes]
     why = f"Only they have class {list_names(names)}"
     if unheard.share > form.may_miss:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from skerry.formats.lineage import MAY_MISS
 from skerry.formats.manifest import Record
 from skerry.learning.simulate.trial import Setup
 from skerry.merge.holding import Waits
@@ -13,7 +14,7 @@ class Outage:
         assert setup.align
         self._settings, sites = setup.trial.whole, setup.trial.sites
         self._sites = set(range(sites - round(self._settings.away * sites), sites))
-        self.stakes = Waits(setup.align, records.values(), setup.may_miss)
+        self.stakes = Waits(setup.align, records.values(), min(setup.may_miss, MAY_MISS))
         self.calm_s, self.held_s = setup.align.expected_s * (MOST_SHARE if setup.align.visits else 1), 0.0
         self._is_over = False  # for good, though the progress may go back
 

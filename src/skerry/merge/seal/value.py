@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from skerry.cell.context import Context
-from skerry.formats.align import Candidate
-from skerry.formats.manifest import Record, Seal
+from skerry.formats.align import ORDERED, Candidate
+from skerry.formats.manifest import Record, Seal, Unheard
 from skerry.formats.messages import Assessment
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.merge.seal.hearing import Hearing
@@ -41,6 +41,8 @@ class Findings(Hearing):
         winner = self.candidate if self.verdict.ships else None
         shipped, names = None if keeps_parent else winner, [site.name for site in plan.sites]
         sums = self.sums.without_candidate().with_parent_final() if keeps_parent else self.winners_sums
+        have_returned = shipped and cut_short != ORDERED and self.missed > 1 / 2
+        returned = Unheard(round(self.missed, 4), have_returned=True) if have_returned else None
         scores, card = pooled_report(sums, plan.training, names), scorecard(sums, plan.training, names)
         return Seal(
             shipped,
@@ -53,7 +55,7 @@ class Findings(Hearing):
             scorecard=card.packed(scorecard_bytes(self._context)) if card else b"",
             refused=winner if keeps_parent else None,
             keeps_parent=keeps_parent,
-            unheard=self.verdict.unheard if self.candidate else None,
+            unheard=(self.verdict.unheard if self.candidate else None) or returned,
         )
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
@@ -65,10 +67,16 @@ class Findings(Hearing):
         return absent if absent or 0 in self._weights else None
 
     @property
+    def missed(self) -> float:
+        """The share of the weight that missed the last passes. A sketched turn has only some cells' members."""
+        if not ((candidate := self.candidate) and candidate.finishers):
+            return 0.0
+        plan, cells = self._context.plan, self._context.topology.cells
+        members = cells if plan.align and plan.align.visits else [cells[cell] for cell in candidate.cells]
+        missing = {site for cell in members for site in cell}.difference(candidate.finishers)
+        return sum(self._weights[site] for site in missing) / sum(self._weights)
+
+    @property
     def have_many_missed(self) -> bool:
         """The passes go on without a minority, so they may all have been made and still be of less worth."""
-        if not ((candidate := self.candidate) and candidate.finishers):
-            return False
-        members = {site for cell in candidate.cells for site in self._context.topology.cells[cell]}
-        missing = sum(self._weights[site] for site in members.difference(candidate.finishers))
-        return missing > MOST_MISSING * sum(self._weights)
+        return self.missed > MOST_MISSING
