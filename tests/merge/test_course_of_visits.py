@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES, bitmap
+from skerry.formats.align import BACK_TOO_LATE, ORDERED, SHORT_OF_BYTES, bitmap
 from skerry.formats.manifest import Record
 from skerry.formats.visits import VisitPlan
 from skerry.merge.holding import Waits
@@ -137,16 +137,22 @@ def test_a_visit_without_a_step_is_made_up_until_the_deadline():
     assert (early.tries, early.progress, late.tries, late.progress) == (0, 0, 1, begun.progress)
 
 
-def progress_after(*turnouts):
-    """Among 100 sites without classes. So many are away for each 30 visits in turn."""
+def course_after(*turnouts, visits=30):
+    """Among 100 sites without classes. So many are away for each so many visits in turn."""
     waits = Waits(SimpleNamespace(duration_s=3600), [Record(site, b"", 10, 1) for site in range(100)], 0.1)
     course = rules.first(PLAN, CELLS)
-    for number, away in enumerate(each for each in turnouts for _ in range(30)):
-        course = rules.ended(rules.begun(PLAN, course, number % CELLS), 10)
-        course = absences.made_up(PLAN, waits, replace(course, away=bitmap(range(away))))
-    return course.progress
+    for number, away in enumerate(each for each in turnouts for _ in range(visits)):
+        if not rules.is_over(PLAN, course):
+            course = rules.ended(rules.begun(PLAN, course, number % CELLS), 10)
+            course = absences.made_up(PLAN, waits, replace(course, away=bitmap(range(away))))
+    return course
+
+
+@pytest.mark.parametrize(("away", "trouble"), [(24, None), (35, BACK_TOO_LATE)])
+def test_a_region_that_returns_too_late_to_be_learned_is_reported(away, trouble):
+    assert rules.cut_short(PLAN, course_after(*[30] * away, *[0] * 20, visits=5)) == trouble
 
 
 def test_a_region_that_returns_sets_the_schedule_back_and_ordinary_weather_does_not():
-    calm = progress_after(0, 0, 0, 0)
-    assert progress_after(5, 13, 6, 12) == calm and progress_after(5, 30, 30, 8) < calm - 0.2
+    calm = course_after(0, 0, 0, 0).progress
+    assert course_after(5, 13, 6, 12).progress == calm and course_after(5, 30, 30, 8).progress < calm - 0.2

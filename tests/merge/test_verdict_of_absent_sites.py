@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 import skerry
+from skerry.formats.align import BACK_TOO_LATE
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Manifest, Unheard
@@ -79,6 +80,8 @@ def test_verify_fails_a_model_that_too_much_went_unheard_for_and_names_the_class
     manifest = Manifest(**fields, contributors=(), excluded=(), form=Form(outputs=("ok", "ice")))
     manifest = replace(manifest, unheard=Unheard(0.25, (1,)))
     (check,) = (each for each in use_checks(manifest, None, None, None, trusted=False) if each.status == "failed")
+    late = replace(manifest, unheard=None, cut_short=BACK_TOO_LATE)
+    assert "failed" in [each.status for each in use_checks(late, None, None, None, trusted=False)]
     assert "25% of the weight" in check.detail and "may_miss=0.1" in check.detail and "class ice" in check.detail
 
 

@@ -239,7 +239,11 @@ def test_squared_errors_on_held_out_rows_do_not_fail_a_model_that_only_a_loops_l
     by_loss = report(Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)))
     for withheld, fails in ((by_loss, False), (None, True)):
         (check,) = use_checks(
-            SimpleNamespace(parent=None, is_unjudged=False, unheard=None), withheld, heldout, None, trusted=True
+            SimpleNamespace(parent=None, is_unjudged=False, unheard=None, cut_short=None),
+            withheld,
+            heldout,
+            None,
+            trusted=True,
         )
         assert (check.status == "failed") == fails
 
@@ -250,7 +254,11 @@ def test_withheld_rows_do_not_clear_a_model_that_is_ruined_on_held_out_ones(tmp_
     by_loss = report(Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)))
     withheld = replace(by_loss, metric="r2", final=98.0, average=97.0, constant=0.0, beats_constant=True)
     (check,) = use_checks(
-        SimpleNamespace(parent=None, is_unjudged=False, unheard=None), withheld, heldout, None, trusted=False
+        SimpleNamespace(parent=None, is_unjudged=False, unheard=None, cut_short=None),
+        withheld,
+        heldout,
+        None,
+        trusted=False,
     )
     assert check.status == status
 

@@ -34,7 +34,7 @@ def checks_of(found, heldout=None, form=NO_FORM, taught=(), **changes):
     card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
     lineage = {"form": form, "taught": Taught(rows=taught)}
     checks = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent="", **lineage),
+        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, cut_short=None, unlike_parent="", **lineage),
         withheld,
         heldout,
         None,

@@ -209,7 +209,7 @@ def test_a_class_lost_at_a_site_whose_evidence_has_not_come_still_fails_the_mode
     fleet = fleet_of(sites, labels=["ok", "gear", "ice"])
     card = completed(fleet.sealed, fleet.reports | {"site-2": spoil(fleet.reports["site-2"])}, fleet.names)
     check = use_checks(
-        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, unlike_parent=""),
+        SimpleNamespace(parent="last", is_unjudged=False, unheard=None, cut_short=None, unlike_parent=""),
         None,
         None,
         None,

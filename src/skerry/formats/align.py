@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec import UNSET, Struct, UnsetType
 
 ORDERED, SHORT_OF_BYTES = "`skerry finish` closed it", "sites ran out of bytes for it"  # why aligning was cut short
+BACK_TOO_LATE = "sites with much weight or classes of their own came back too late for the passes to learn their rows"
 GIVEN_UP = "`skerry finish --give-up` dropped the passes that no trainer had written"
 FINAL_EXTRA_BITS = 2  # no pass mends the rounding of the closing's correction, which few sites have to fetch
 

@@ -66,6 +66,7 @@ class Course(Message, frozen=True):
     calm_s: float = 0.0  # how long a visit has taken when none was
     counted_s: float = 0.0  # `elapsed_s - lost_s` at the end of the last visit
     rota: Rota = Rota()
+    is_unlearned: bool = False  # sites have returned when too few visits were left to go back to where they left
 
 
 class Baton(Message, frozen=True):

@@ -52,7 +52,7 @@ class Waits:
     ) -> None:
         stakes = {each.site: Stake(each.weight, each.weight, each.classes) for each in records}
         gossiped = {site: Stake(0, each.rows, each.classes) for site, each in met}
-        self._recorded, self._excused, self._may_miss = Stakes(stakes, may_miss), excused, may_miss
+        self._recorded, self._excused, self.may_miss = Stakes(stakes, may_miss), excused, may_miss
         self._known = Stakes(stakes | gossiped, may_miss) if gossiped else self._recorded
         self.least_s = min(REBOOT_S, 2 * schedule.duration_s)
 
@@ -63,10 +63,10 @@ class Waits:
         stakes, away = self._recorded, [site for site in away if site not in self._excused]
         sole, share = stakes.held(away, SOLE_SHARE), stakes.share(away)
         vague = share * stakes.are_classes_vague  # those rows may be of classes of their own too
-        is_vital = share > 1 / 2 or sole.of_rows > FEW_CLASSES or vague > self._may_miss
+        is_vital = share > 1 / 2 or sole.of_rows > FEW_CLASSES or vague > self.may_miss
         if is_vital or sole.classes:
             return max(0.0, self.least_s - held_s, left_s if is_vital else spare_s)
-        is_much = share > self._may_miss * (stakes.share(among) if among and len(away) >= REGION_SITES else 1)
+        is_much = share > self.may_miss * (stakes.share(among) if among and len(away) >= REGION_SITES else 1)
         return max(0.0, spare_s) if is_much or vague > FEW_CLASSES or self.has_own_classes(away) else 0.0
 
     def has_own_classes(self, sites: Collection[int]) -> bool:

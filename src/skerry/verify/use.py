@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
+from skerry.formats.align import BACK_TOO_LATE
 from skerry.formats.manifest import Manifest, is_outtrained
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
 from skerry.formats.scorecard import FEW, TOO_FEW_SITES, Scorecard, WithheldScores
@@ -64,6 +65,8 @@ def use_checks(
         checks.append(judged(USE, "judged", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
         checks.append(unchecked(USE, "judged", "; ".join(withheld.unchecked)))
+    if manifest.cut_short == BACK_TOO_LATE and not manifest.unheard:
+        checks.append(judged(USE, "heard", [f"{BACK_TOO_LATE}. Run again, from this model"], ""))
     if manifest.unheard:
         checks.append(judged(USE, "heard", [describe_unheard(manifest.unheard, manifest.form)], ""))
     if share := (heldout or {}).get(BREACH):

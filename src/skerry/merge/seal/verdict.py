@@ -142,7 +142,7 @@ def _covers(
     theirs, name = _unheard_classes(sums, stakes, away), sums.headline(chosen).name
     held = stakes.held(away, 0) if share else theirs
     gain, most, slight = _gain(sums, chosen, counts_rare=False)
-    if most == FORGOTTEN_LOSS and not theirs.classes and gain > OVERWHELMING:
+    if most == FORGOTTEN_LOSS and not theirs.classes and gain > OVERWHELMING and share < 1 / 2:
         return True
     if not sums.tally and theirs.classes:
         most = max(most, FORGOTTEN_NATS / (abs(sums.scores(sums.average).get("loss", 0)) or 1))

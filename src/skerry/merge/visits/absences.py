@@ -12,7 +12,8 @@ from skerry.merge.holding import Waits, spare_s
 from skerry.merge.visits import course as rules
 
 LAGGING = 1.5  # usual visits
-LEAST_RETURN = 0.1  # of the weight
+LEAST_RETURN, CHURNS_RETURN = 0.1, 0.25  # of the weight; the second while sites keep coming and going
+MOST_UNLEARNED = 0.2  # of the schedule, that sites may have missed for good
 
 
 def noted(course: Course, members: Iterable[int], ready: Iterable[int]) -> Course:
@@ -79,11 +80,13 @@ def held(stakes: Waits, course: Course, took_s: float) -> Course:
 def made_up(plan: VisitPlan, stakes: Waits, course: Course) -> Course:
     """Sites that are back take the schedule back to where they left, since their rows need a high rate to be learned.
 
-    Some always come and go, so only a change by over a tenth of the weight counts, or by a class.
+    Some always come and go, so a change counts only if it is of a class, or of more weight than the passes wait for.
     """
     level = stakes.untaught(marked(course.away))
-    kept = [each for each in course.untaught if each[0] <= level + LEAST_RETURN]
-    left_at = min((since for most, since in course.untaught if most > level + LEAST_RETURN), default=course.progress)
-    if level > max((most for most, _ in kept), default=0) + LEAST_RETURN:
+    least = max(CHURNS_RETURN if rules.is_churning(course) else LEAST_RETURN, stakes.may_miss)
+    kept = [each for each in course.untaught if each[0] <= level + least]
+    left_at = min((since for most, since in course.untaught if most > level + least), default=course.progress)
+    if level > max((most for most, _ in kept), default=0) + least:
         kept.append((level, left_at))
-    return rules.set_back(plan, replace(course, untaught=tuple(kept)), left_at)
+    course = rules.set_back(plan, replace(course, untaught=tuple(kept)), left_at)
+    return replace(course, is_unlearned=course.is_unlearned or course.progress > left_at + MOST_UNLEARNED)

@@ -10,7 +10,7 @@ from statistics import fmean, median
 
 from msgspec.structs import replace
 
-from skerry.formats.align import ORDERED, SHORT_OF_BYTES
+from skerry.formats.align import BACK_TOO_LATE, ORDERED, SHORT_OF_BYTES
 from skerry.formats.visit_messages import Course
 from skerry.formats.visits import VisitPlan
 
@@ -169,6 +169,8 @@ def cut_short(plan: VisitPlan, course: Course) -> str | None:
     planned = plan.laps * len(course.affords)
     if course.trouble == NO_RESULT:
         return NO_RESULT
+    if course.is_unlearned and not course.is_ordered:
+        return BACK_TOO_LATE
     if course.is_ordered or course.passes >= WHOLE_SHARE * planned:
         return ORDERED if course.is_ordered else None
     if course.tries - course.passes > planned - course.tries:
