@@ -371,3 +371,15 @@ def test_a_site_that_the_seal_overtakes_still_logs_the_end_of_the_passes():
         run_to(fleet, "finished", site=3)
         (event,) = fleet.events("aligned", 3)
         assert event.fields["passes"] >= shipped(fleet) > 0
+
+
+def test_a_hand_over_goes_through_a_third_cell_if_two_cannot_reach_each_other():
+    with fleet_of(False, 3, spare_models=3) as (fleet, trouble):
+        while not any(event.fields["number"] == 1 for event in fleet.events("first_pass")):
+            fleet.run_for(1)
+        heal = trouble.isolate(fleet.topology.cells[1], fleet.topology.cells[2])
+        fleet.run_until(lambda: any(event.fields["number"] == 3 for event in fleet.events("first_pass")), DAY_S)
+        turns = {event.fields["number"]: event.fields["cells"] for event in fleet.events("turn")}
+        assert not fleet.events("turn_skipped") and turns[2] == (2,)
+        heal()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 3

@@ -74,6 +74,8 @@ class Sight(Message, frozen=True):
 class AskHeld(Message, frozen=True, tag=24):
     """Answered with the furthest `Handover` whose chunks the peer holds, and can pay to send."""
 
+    should_fetch: bool = False  # the present one, for the asker, which cannot reach its makers
+
 
 class AskFit(Message, frozen=True, tag=25):
     """Answered with `Fitted`."""

@@ -94,6 +94,7 @@ class Align:
             self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
+        self._carried: Baton | None = None  # the last whose hand-over the site has fetched for another cell
         self._slowness: float | None = None  # of its last passes, against the plan
         self._turns_s: deque[float] = deque(maxlen=TURNS_REMEMBERED)
         self._unfinished = self.batons.current  # the last that had a turn
@@ -216,6 +217,9 @@ class Align:
         if isinstance(request, Look):
             return self.batons.answer(request)
         if isinstance(request, AskHeld):
+            if request.should_fetch and self._carried is not self.batons.current:
+                self._carried = baton = self.batons.current
+                self._tasks.spawn(race(self._carry(baton), self.batons.until_replaced(baton)))
             return self._offered()
         if isinstance(request, AskFit):
             return self._comparing.answer()
@@ -361,7 +365,7 @@ class Align:
         elif own or (is_maker and result):
             await until(lambda: self._part.has_average, self._part.changed)
             began = now()
-            await self._fetch(handover, baton.turn)
+            await self._fetch(handover, baton.turn.cells)
             if own:
                 took_s = now() - max(began, self._store.recovered_at)  # a full disk says nothing of the link
                 own.attendance.fetched_slowly = took_s > SLOW_HANDOVERS * self._schedule.handover_s
@@ -373,10 +377,14 @@ class Align:
             await self._clear_away(baton, own)
         await asyncio.Future()
 
-    async def _fetch(self, handover: Handover, turn: Turn) -> None:
+    async def _carry(self, baton: Baton) -> None:
+        if not self._own_rounds() and self._context.account.ledger.align_room >= self._plan.handover_bytes:
+            await self._fetch(baton.handover, [self._cell])
+
+    async def _fetch(self, handover: Handover, takers: Sequence[int]) -> None:
         if model := handover.model:
             for name in filter(None, _names(handover)):
-                await self._chunks.obtain(name, Purpose.HANDOVER, model.cells, turn.cells, maker=model.maker)
+                await self._chunks.obtain(name, Purpose.HANDOVER, model.cells, takers, maker=model.maker)
         self.batons.held = handover
         await self.batons.save()
 

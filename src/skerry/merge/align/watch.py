@@ -199,9 +199,13 @@ class Watch:
             self._context.tasks.spawn(self._batons.look(site, is_warning=True))
 
     async def _furthest_held(self, fellows: list[int], dark: tuple[int, ...]) -> Handover:
-        """Of the fellows, and of the column in other cells. If any holds the one in question, it is not lost."""
+        """Of the fellows, and of the column in other cells. If any holds the one in question, it is not lost.
+
+        Its makers may be cut off only from this cell. So one site of the column is asked to fetch it, and pass it on.
+        """
         context, topology = self._context, self._context.topology
         column = [site for site in topology.neighbours(context.me) if topology.cell_of(site) not in (self._cell, *dark)]
-        asked = filter(context.peers.is_up, [context.me, *fellows, *column])
-        held = await asyncio.gather(*(context.peers.try_ask(p, AskHeld(), Handover, Purpose.UPKEEP) for p in asked))
+        column = list(filter(context.peers.is_up, column))
+        asks = {peer: AskHeld(should_fetch=peer in column[:1]) for peer in (context.me, *fellows, *column)}
+        held = await asyncio.gather(*(context.peers.try_ask(*each, Handover, Purpose.UPKEEP) for each in asks.items()))
         return max([Handover(), *filter(None, held)], key=lambda handover: handover.course.passes)
