@@ -16,6 +16,8 @@ from skerry.verify.wording import seal_rows
 from tests.verify.cards import average_precision, fleet_of, judged, outputs_for
 from tests.verify.test_whole_scorecard import by_name, seeded  # noqa: F401
 
+SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes that are 1,024 apart share a line")
+
 
 def shown(sites, **options):
     """The rows of `status` and of `fetch`."""
@@ -24,18 +26,18 @@ def shown(sites, **options):
     return SimpleNamespace(status=dict(seal_rows(scores, None)), fetch=dict(seal_rows(scores, None, fleet.card)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes that are 256 apart share a line")
-def test_the_seal_gives_each_of_300_classes_its_own_rows():
-    labels = torch.arange(300).repeat(3)
-    sealed = fleet_of([judged(labels, {"final": outputs_for(labels, 300)})]).sealed
+@pytest.mark.parametrize("width", [300, 1000, pytest.param(1100, marks=SHARED)])
+def test_the_seal_gives_each_class_its_own_rows(width):
+    labels = torch.arange(width).repeat(3)
+    sealed = fleet_of([judged(labels, {"final": outputs_for(labels, width)})]).sealed
     assert {each.rows for each in sealed.classes} == {3}
 
 
 def test_a_line_that_classes_share_names_them_and_has_their_rows():
-    labels = torch.arange(300).repeat(3)
-    sealed = fleet_of([judged(labels, {"final": (outputs := outputs_for(labels, 300))})]).sealed
+    labels = torch.arange(1100).repeat(3)
+    sealed = fleet_of([judged(labels, {"final": (outputs := outputs_for(labels, 1100))})]).sealed
     named = {each: [*map(int, each.name.split("+"))] for each in sealed.classes}
-    assert sorted(number for each in named.values() for number in each) == [*range(300)]
+    assert sorted(number for each in named.values() for number in each) == [*range(1100)]
     for line, classes in named.items():
         right = (outputs.argmax(1) == labels)[torch.isin(labels, torch.tensor(classes))]
         assert (line.rows, line.final) == (
@@ -44,12 +46,14 @@ def test_a_line_that_classes_share_names_them_and_has_their_rows():
         )
 
 
-@pytest.mark.parametrize(("width", "lost", "name"), [(256, 3, "3"), (257, 256, "0+256"), (1100, 515, "3+259+…+1027")])
+@pytest.mark.parametrize(
+    ("width", "lost", "name"), [(1024, 3, "3"), (1025, 1024, "0+1024"), (3100, 1027, "3+1027+…+3075")]
+)
 def test_status_blames_no_single_class_for_the_loss_of_another(width, lost, name):
     labels = torch.arange(width).repeat(2)
     rows = shown([judged(labels, {"final": outputs_for(labels, width, 20) - 99 * (torch.arange(width) == lost)})])
     assert rows.status["Worst classes"].startswith(f"by recall, {name}: ")
-    assert ("classes singly" in rows.status["Not judged"]) == (width > 256)
+    assert ("classes singly" in rows.status["Not judged"]) == (width > 1024)
     assert rows.fetch["Worst classes"].startswith(f"by recall, {lost}: 0.0%")
 
 

@@ -150,7 +150,8 @@ def test_one_lost_class_among_1500_fails_the_model_though_the_seal_folds_it_into
 
 
 @pytest.mark.parametrize(
-    ("kind", "width", "is_said"), [("classes", 300, 1), ("classes", 200, 0), ("flags", 1025, 1), ("flags", 65, 0)]
+    ("kind", "width", "is_said"),
+    [("classes", 300, 0), ("classes", 1100, 1), ("classes", 200, 0), ("flags", 1025, 1), ("flags", 65, 0)],
 )
 def test_the_seals_lines_are_said_to_be_shared_or_missing_until_counts_come(kind, width, is_said):
     targets = torch.arange(900) % width if kind == "classes" else (torch.rand(900, width) < 0.2).float()

@@ -1,6 +1,6 @@
 """The counts behind the seal's line for each class or flag. Each row counts once, as it does in `formats.evidence`.
 
-They are whole numbers, of which most take one byte. So far more flags have a line than have weighted sums.
+They are whole numbers, of which most take one byte. So far more classes and flags have a line than have weighted sums.
 """
 
 import math
@@ -9,7 +9,7 @@ from itertools import zip_longest
 from msgspec import Struct
 from msgspec.structs import astuple
 
-MOST_FLAGS = 1024  # of any more, only some have a line
+MOST_LINES = 1024  # any more classes share lines, and of any more flags only some have one
 
 Counts = tuple[int, ...]
 
@@ -28,4 +28,4 @@ class Hits(Struct, frozen=True, array_like=True):
 
 
 def flag_step(flags: int) -> int:
-    return math.ceil(flags / MOST_FLAGS)
+    return math.ceil(flags / MOST_LINES)

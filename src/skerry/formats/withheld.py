@@ -18,7 +18,7 @@ from msgspec.structs import astuple, replace
 
 from skerry.formats.hits import Hits, flag_step
 from skerry.formats.score import Metric, headline
-from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
+from skerry.formats.tally import MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
 
@@ -221,7 +221,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         columns = range(len(self.line_rows))
         width = max(self.widths, default=len(columns))
         if not (self.final and self.final.tally and self.final.tally.kind == "flags"):
-            shared = (range(column, width, MOST_CLASSES) for column in columns)
+            shared = (range(column, width, len(columns)) for column in columns)
             return ["+".join(map(str, each if len(each) <= 3 else (*each[:2], "…", each[-1]))) for each in shared]
         if len(self.widths) > 1:
             return [""] * len(columns)  # the sums of rows that differ in length are no one flag's

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from skerry.data.batches import IGNORED
-from skerry.formats.hits import Counts, Hits, flag_step
+from skerry.formats.hits import MOST_LINES, Counts, Hits, flag_step
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
 from skerry.formats.tally import MOST_CLASSES, MOST_POOLED, Tally
@@ -213,8 +213,9 @@ class _Guessed:
                     line += classes[counts & mark].bincount(minlength=len(line))[: len(line)]
 
         def sent(line: list[float]) -> Counts:
-            some = line[:: flag_step(len(line))] if self._kind == "flags" else folded(Tally("classes", [line])).sums[0]
-            return tuple(round(each) for each in some)
+            if self._kind == "flags":
+                return tuple(map(round, line[:: flag_step(len(line))]))
+            return tuple(map(round, folded(Tally("classes", [line]), MOST_LINES).sums[0]))
 
         rows, found, alarms, changes = map(sent, lines.tolist())
         return Hits(rows, found, alarms * (self._kind == "classes"), changes * (name == "parent"))
@@ -261,9 +262,9 @@ class _Guessed:
         return folded(reduce(add, parts))
 
 
-def folded(tally: Tally) -> Tally:
-    columns = range(min(len(tally.sums[0]), MOST_CLASSES))
-    return Tally(tally.kind, [[sum(row[column::MOST_CLASSES]) for column in columns] for row in tally.sums])
+def folded(tally: Tally, most: int = MOST_CLASSES) -> Tally:
+    columns = range(min(len(tally.sums[0]), most))
+    return Tally(tally.kind, [[sum(row[column::most]) for column in columns] for row in tally.sums])
 
 
 def _column(values: Sequence[float]) -> Tensor:

@@ -6,12 +6,11 @@ from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
-from skerry.formats.hits import MOST_FLAGS
+from skerry.formats.hits import MOST_LINES
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Correction, Manifest, Unheard
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
-from skerry.formats.tally import MOST_CLASSES
 
 Row = tuple[str, str]
 NOT_JUDGED, UNCHECKED = "Not judged", "Unchecked"
@@ -163,7 +162,7 @@ def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | No
     if unjudged.lineless:
         yield (
             f"{unjudged.lineless:,} classes singly, which needs the counts that sites send to `fetch`: in the seal, "
-            f"over {MOST_CLASSES} classes share lines, and of over {MOST_FLAGS} flags only some have one"
+            f"over {MOST_LINES:,} classes share lines, and of as many flags only some have one"
         )
     if classes := [_label(each, card) for each in unjudged.classes]:
         yield f"class {some_names(classes, most, unjudged.class_count)}, for too few rows"

@@ -95,7 +95,7 @@ def verdict(sums: Withheld, chosen: Metric | None, stakes: Stakes, sites: Turnou
         trouble = UNCOVERED
     if gains and not trouble:
         return Verdict(True, None, is_clear and not could_turn(sites.with_gaps), is_open, unheard=unheard)
-    is_unjudged = could_turn({*sites.with_gaps, *sites.silent}) or bool(unheard)
+    is_unjudged = could_turn({*sites.with_gaps, *sites.silent} - {*sites.unheard})
     is_unjudged = trouble == UNCOVERED or (not trouble and is_unjudged)
     trouble = trouble or (UNHEARD if is_open or is_unjudged else None)
     return Verdict(False, trouble, False, is_open, is_unjudged, unheard)
