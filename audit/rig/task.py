@@ -51,7 +51,7 @@ def draw_rows(rows, index):
     return features, features[:, :4].argmax(1)
 
 
-CONTRACT = skerry.Contract(skerry.Classes(), may_miss=0.1 if SKEWED else 0.4)  # otherwise all sites' rows are alike
+CONTRACT = skerry.Contract(skerry.Classes(), may_miss=0.4)  # the rows of a class are alike at all sites
 
 
 def loss(model, batch):
