@@ -2,6 +2,9 @@
 
 The full rate suits a model that has most of its learning ahead, and soon leaves nothing of the weights it began with.
 If those were good, as pretrained ones are, `harm` shows it. The passes then go back to them, and try a lower rate.
+
+Steps make the matrices grow, and the decay shrinks them. A model without normalisation needs them large enough. So if
+withheld rows have a lower loss once the matrices are enlarged, the steps get longer: journal/finding-the-rate.md.
 """
 
 import math
@@ -16,6 +19,11 @@ FEWEST_VISITS = 650  # fewer get only their share of the decay, since their step
 PARENTS_VISITS = 300  # for which `parents_share` holds. Fewer take longer steps: journal/bug-124-few-passes.md
 EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
 RETREAT_VISITS = 3  # since a block may miss one
+ENLARGED, LAST_BOOST = 1.03, 0.6  # members try matrices that are so many times as large, until that progress
+WANTED_SLOPE = -0.1  # of the loss by the matrices' size, both as logarithms. Just short of the best size is safer
+STEEPEST, BOOST_SPEED = 0.5, 15.0  # at that distance from it, the boost doubles in a tenth of the passes
+MOST_BOOST = 4.0
+LATER_CAUTION = 1 / 3  # of the rate, at each retreat after the first
 
 
 class Attempt(Struct, frozen=True, array_like=True):
@@ -36,10 +44,19 @@ class Attempt(Struct, frozen=True, array_like=True):
             return Pace(0.0, retreats=True)
         few = min(1.0, settings.parents_share * math.sqrt(max(1.0, PARENTS_VISITS * share)))
         first, caution = (few, settings.parents_share) if settings.has_parent else (1.0, settings.caution)
-        done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(caution, self.number)
+        boldness = caution * math.pow(LATER_CAUTION, self.number - 1) if self.number else 1.0
+        done = (progress + share / 2 - self.start) / (1 - self.start)
         rate = first * max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
         return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
+
+
+def boost_for(boost: float, growth: Losses, share: float) -> float:
+    """After a visit that takes this share of all."""
+    if not (growth.first > 0 and growth.second > 0):
+        return boost
+    lack = WANTED_SLOPE - math.log(growth.first / growth.second) / math.log(ENLARGED)
+    return min(MOST_BOOST, max(1.0, boost * math.exp(BOOST_SPEED * share * min(STEEPEST, max(-STEEPEST, lack)))))
 
 
 def are_unlike(overfit: Losses) -> bool:

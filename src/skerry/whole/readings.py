@@ -30,6 +30,8 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     drawn: tuple[Loss, Loss] | None = None  # of the view and the average, on the same rows drawn by their `worths`
     returned: float = 0.0  # how far the mean loss was above the average's after an absence, until that is made up for
     floor: float | None = None  # the share of their floors that small matrices can bear, if it has measured that
+    enlarged: Loss = Loss()  # of the view with its matrices `ENLARGED`, on the rows that steer
+    lacks_a_class: bool = False  # most rows of some class were at absent sites
 
 
 class Steering(Struct, frozen=True, array_like=True):
@@ -63,6 +65,7 @@ class Steering(Struct, frozen=True, array_like=True):
     is_idle: bool = False  # the passes have learned nothing, although they have had time to
     lap: int = 0  # the most visits since a member's last one, if it has missed none
     cell_loss: float | None = None  # the withheld one of this visit's members
+    growth: Losses = Losses()  # on withheld rows: of the enlarged views, and of the views
 
     @property
     def sites(self) -> int:

@@ -28,6 +28,7 @@ class Pace(NamedTuple):
     decay: float = 0.0  # the share of each matrix that this step removes
     retreats: bool = False  # to the base, in place of a step
     floor: float = 1.0  # the share of its floor that a small matrix steps by
+    boost: float = 1.0  # how many times as long the steps of all matrices are, with the same decay
 
 
 class Rule(ABC):
@@ -76,7 +77,7 @@ class Muon(Rule):
         aspect = min(max(inputs / outputs, 1 / settings.most_aspect), settings.most_aspect)
         rate = settings.rate * (settings.end_share if self.block.is_end else aspect)
         weights *= 1 - self.block.fading * pace.decay
-        self.stride = pace.rate * rate * self.block.unit(pace.floor)
+        self.stride = pace.rate * pace.boost * rate * self.block.unit(pace.floor)
         weights -= step * (self.stride / (spread(step) + TINY))
 
     @property

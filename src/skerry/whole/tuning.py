@@ -11,7 +11,7 @@ from skerry.formats.whole import PaceSettings
 from skerry.whole.harm import Harm
 from skerry.whole.learning import Learning
 from skerry.whole.losses import Loss, each_bounded
-from skerry.whole.pace import EARLY, Attempt, are_unlike, decay_for
+from skerry.whole.pace import EARLY, LAST_BOOST, Attempt, are_unlike, boost_for, decay_for
 from skerry.whole.readings import Reading, Steering, bitmap
 
 LEAST_EVENNESS = 0.6
@@ -45,6 +45,7 @@ def tuned(
         floor=max(last.floor or 0.0, median_low(floors)) if floors else last.floor,
         gain=last.gain.plus(kept, each_bounded({at: (each.withheld, each.average) for at, each in readings.items()})),
         overfit=last.overfit.plus(kept, {member: (each.withheld, each.trained) for member, each in typical.items()}),
+        growth=last.growth.plus(kept, {member: (each.enlarged, each.withheld) for member, each in readings.items()}),
     )
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
     now = _tried(settings, _attended(now, [*readings, *now.left_out], progress), readings, shares, progress, kept)
@@ -53,16 +54,26 @@ def tuned(
     evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
     decay = evenness * decay_for(settings, None if is_unlike else now.overfit)
     decay = settings.balanced_decay if now.is_redrawn else decay
+    if 2 * sum(each.lacks_a_class for each in readings.values()) > len(readings):  # nobody could teach it again
+        decay = min(decay, settings.decay)
     pace = now.attempt.pace(settings, decay, scheduled, share)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=pace._replace(rate=evenness * pace.rate, floor=now.floor or 1.0),
+        pace=pace._replace(rate=evenness * pace.rate, floor=now.floor or 1.0, boost=_boost(settings, now, share)),
         evenness=evenness,
         is_unlike=is_unlike,
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
     )
+
+
+def _boost(settings: PaceSettings, now: Steering, share: float) -> float:
+    """None for a start that is worth keeping, or for a model that cannot even bear the usual steps."""
+    if settings.has_parent or now.attempt.number or now.is_redrawn or (now.floor or 1.0) < 1:
+        return 1.0
+    is_gaining = now.furthest < LAST_BOOST and now.gain.first < now.gain.second
+    return boost_for(now.pace.boost, now.growth, share) if is_gaining else now.pace.boost
 
 
 def _tried(

@@ -14,9 +14,12 @@ from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.whole.contradiction import Fit
 from skerry.whole.gradients import Sender
+from skerry.whole.pace import ENLARGED, LAST_BOOST
 from skerry.whole.steering import Loss, Reading, Steering
 
 LONGEST_LAP = 1.5  # against the usual one, since a cell may begin again
+LONGEST_LAP = 1.5  # in visits for each cell, since a cell may begin again
+SCARCE = 0.25  # the share of a class's rows that is left while its sites are away
 
 
 class Member:
@@ -27,7 +30,8 @@ class Member:
     ) -> None:
         self._replica, self._source, self._rows, self._least_rows = replica, source, rows, least_rows
         self._senders = [Sender(block, coding) for block in replica.blocks]
-        self._trained = self._withheld = Loss()
+        self._trained = self._withheld = self._enlarged = Loss()
+        self._wants_enlarged = self._lacks_a_class = False
         self._adjusts, self._averages = False, dict[bool, Loss]()
         self._fit: Fit | None = None
         self._leaning: float | None = None
@@ -40,8 +44,9 @@ class Member:
         evidence, average = self._source.shift.evidence(self._rows), self._average
         losses = self._trained, self._withheld, average
         compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
+        tried = self._floor, self._enlarged, self._lacks_a_class
         known = self._rows, evidence, self._source.classes
-        return Reading(*known, *losses, self._fit, self._leaning, *compared, floor=self._floor)
+        return Reading(*known, *losses, self._fit, self._leaning, *compared, *tried)
 
     def send(
         self,
@@ -57,10 +62,12 @@ class Member:
         source.shift.take_leaning()
         wanted = source.begin_pass(steering, min(self._rows, max(rows, self._least_rows)))
         least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
-        self._trained = self._withheld = Loss()
+        self._trained = self._withheld = self._enlarged = Loss()
         self._visit, self._is_redrawn, self._drawn = steering.visits, steering.is_redrawn, (Loss(), Loss())
         self._wants_floor = steering.pace.floor < 1
         self._lap = steering.lap or self._cells
+        self._wants_enlarged = steering.furthest < LAST_BOOST and not steering.is_redrawn
+        self._lacks_a_class = any(left < SCARCE for _, left in present)
         self._compared_at = self._compared_at or steering.visits - steering.away
         set_modes(replica.model, dropout=True)
         while wanted > 0 and (taken.rows < least or has_time()):
@@ -92,6 +99,9 @@ class Member:
         """After `send`, at the same weights."""
         self._withheld = _finite(self._source.steering_loss())
         self._drawn = _finite(self._source.drawn_loss()) if self._is_redrawn else Loss(), Loss()
+        if self._wants_enlarged and self._withheld.rows:
+            with self._replica.enlarged(ENLARGED):
+                self._enlarged = _finite(self._source.steering_loss())
         self._fit = self._source.fit(self._least_rows)
         if self._wants_floor:
             self._floor = self._replica.floor_share(self._source.some_rows)

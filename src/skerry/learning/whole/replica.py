@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -82,6 +83,21 @@ class Replica:
         matrices = {each.pieces[0].name: each for each in self.blocks if each.kind == "matrix"}
         sizes = (Lifted(self._tensors[name], each.unit(0.0), each.floor) for name, each in matrices.items())
         return bearable_share(self.model, [each for each in sizes if each.size < each.floor], self._contract, draw)
+
+    @contextmanager
+    def enlarged(self, factor: float) -> Iterator[None]:
+        """Meanwhile the model's matrices are that many times as large."""
+        names = {each.pieces[0].name for each in self.blocks if each.kind == "matrix"}
+        before = [(self._tensors[name].data, self._tensors[name].data.clone()) for name in names]
+        try:
+            for tensor, _ in before:
+                tensor.mul_(factor)
+            torch.clear_autocast_cache()
+            yield
+        finally:
+            for tensor, values in before:
+                tensor.copy_(values)
+            torch.clear_autocast_cache()
 
     def moved(self) -> State:
         """The tensors that `load` writes, as the model holds them."""
