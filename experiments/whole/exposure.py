@@ -1,12 +1,13 @@
 """How well an owner can read a row in one member's gradient. See journal/gradients-show-rows.md.
 
-Usage: python -m experiments.whole.exposure
+Usage: python -m experiments.whole.exposure [chosen]
 
 The owner's guesses are the rows and the directions of the first layer's message. The figures are the share of messages
 in which some guess has a cosine above 0.95 with some row, and the median of the best cosines.
 """
 
 import itertools
+import sys
 from functools import partial
 
 import numpy as np
@@ -15,6 +16,7 @@ from torch import nn
 from torch.nn.functional import cross_entropy, normalize
 
 from skerry.formats.whole import CodingSettings, WholeSettings
+from skerry.learning.whole.choosing import Pool
 from skerry.whole import gradients
 from skerry.whole.blocks import cut
 
@@ -86,5 +88,30 @@ def main():
             print(features, f"{accuracy:.0%}", count, *cells, figures(found[0], [others[:count]] * TRIALS), sep=" | ")
 
 
+def chosen_from(model, centres, count, pool, progress):
+    features, labels = rows_of(pool * count, centres)
+    losses = cross_entropy(model(features), labels, reduction="none").detach().double().numpy()
+    (batch,) = Pool(torch.arange(len(losses)), losses).chosen(1, count, (int(labels.sum()),), "classes", progress)
+    return features[batch.numbers], labels[batch.numbers], batch.weights[:, None]
+
+
+def main_with_chosen_rows():
+    """For each way, the pool over the rows of a pass, the progress, and the blur."""
+    ways = {"in turn": (1, 1, 0), "none to spare, early": (1, 0, 0), "chosen, early": (6, 0, 0)}
+    ways |= {"chosen, last": (6, 1, 0), "chosen, last, blurred by 1": (6, 1, 1)}
+    print("accuracy", "rows", *ways, sep=" | ")
+    for apart in (3, 4.5, 5.5):
+        torch.manual_seed(0)
+        model = trained(centres := apart * normalize(torch.randn(CLASSES, 256)), 400)
+        others, labels = rows_of(16384, centres)
+        for count in (48, 256, 2048):
+            cells = []
+            for pool, progress, blur in ways.values():
+                batches = [chosen_from(model, centres, count, pool, progress) for _ in range(TRIALS)]
+                found = [guesses(model, x, y, lambda e, w=w, blur=blur: blurred(w * e, blur)) for x, y, w in batches]
+                cells.append(figures(found, [rows for rows, *_ in batches]))
+            print(f"{(model(others).argmax(1) == labels).float().mean():.1%}", count, *cells, sep=" | ", flush=True)
+
+
 if __name__ == "__main__":
-    main()
+    main_with_chosen_rows() if sys.argv[1:] == ["chosen"] else main()
