@@ -45,7 +45,7 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     decay: Annotated[float, Meta(ge=0)] = 0.3  # how far matrices fade over all passes, as a logarithm
     decay_slope: Annotated[float, Meta(ge=0)] = 50.0  # and how that grows with the withheld loss over the trained one
     most_decay: Annotated[float, Meta(ge=0)] = 8.0
-    balanced_decay: Annotated[float, Meta(ge=0)] = 2.0  # in their place, where rare classes are drawn more often
+    balanced_decay: Annotated[float, Meta(ge=0)] = 2.0  # a classifier's least, and all of it if rare classes are drawn
     harm: Positive = 0.5  # an early rise of the loss by this share takes the passes back to the average
     caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates
     has_parent: bool = False

@@ -20,8 +20,8 @@ PARENTS_VISITS = 300  # for which `parents_share` holds. Fewer take longer steps
 EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
 RETREAT_VISITS = 3  # since a block may miss one
 ENLARGED, LAST_BOOST = 1.03, 0.6  # members try matrices that are so many times as large, until that progress
-WANTED_SLOPE = -0.1  # of the loss by the matrices' size, both as logarithms. Just short of the best size is safer
-STEEPEST, BOOST_SPEED = 0.5, 15.0  # at that distance from it, the boost doubles in a tenth of the passes
+STEEPEST, BOOST_SPEED = 0.5, 15.0  # at that slope of the loss, the boost doubles in a tenth of the passes
+BLUNT, SHARP = 0.1, 0.2  # slopes between which a classifier loses its own decay
 MOST_BOOST = 4.0
 LATER_CAUTION = 1 / 3  # of the rate, at each retreat after the first
 
@@ -51,12 +51,22 @@ class Attempt(Struct, frozen=True, array_like=True):
         return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
 
 
-def boost_for(boost: float, growth: Losses, share: float) -> float:
+def slope_of(growth: Losses) -> float | None:
+    """Of the withheld loss by the matrices' size, both as logarithms."""
+    return math.log(growth.first / growth.second, ENLARGED) if growth.first > 0 and growth.second > 0 else None
+
+
+def boost_for(boost: float, slope: float, share: float) -> float:
     """After a visit that takes this share of all."""
-    if not (growth.first > 0 and growth.second > 0):
-        return boost
-    lack = WANTED_SLOPE - math.log(growth.first / growth.second) / math.log(ENLARGED)
-    return min(MOST_BOOST, max(1.0, boost * math.exp(BOOST_SPEED * share * min(STEEPEST, max(-STEEPEST, lack)))))
+    return min(MOST_BOOST, max(1.0, boost * math.exp(-BOOST_SPEED * share * min(STEEPEST, max(-STEEPEST, slope)))))
+
+
+def classifiers_decay(settings: PaceSettings, slope: float) -> float:
+    """Decay forgets the noise of earlier steps, which gains up to 3 points even if no row is ever taken twice.
+
+    It also keeps the steps long against the weights. That costs up to 10 if so small a change raises the loss.
+    """
+    return settings.balanced_decay * min(1.0, max(0.0, (SHARP - slope) / (SHARP - BLUNT)))
 
 
 def are_unlike(overfit: Losses) -> bool:

@@ -32,6 +32,7 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     floor: float | None = None  # the share of their floors that small matrices can bear, if it has measured that
     enlarged: Loss = Loss()  # of the view with its matrices `ENLARGED`, on the rows that steer
     lacks_a_class: bool = False  # most rows of some class were at absent sites
+    has_classes: bool = False  # the task predicts those
 
 
 class Steering(Struct, frozen=True, array_like=True):

@@ -11,7 +11,7 @@ from skerry.formats.whole import PaceSettings
 from skerry.whole.harm import Harm
 from skerry.whole.learning import Learning
 from skerry.whole.losses import Loss, each_bounded
-from skerry.whole.pace import EARLY, LAST_BOOST, Attempt, are_unlike, boost_for, decay_for
+from skerry.whole.pace import EARLY, LAST_BOOST, Attempt, are_unlike, boost_for, classifiers_decay, decay_for, slope_of
 from skerry.whole.readings import Reading, Steering, bitmap
 
 LEAST_EVENNESS = 0.6
@@ -52,28 +52,39 @@ def tuned(
     now = replace(now, attempt=replace(now.attempt, start=min(now.attempt.start, scheduled)))
     fresh = (now.sites - last.sites) / max(1, now.sites)
     evenness = round(last.evenness + fresh * (_evenness(list(shares.values())) - last.evenness), 6)
-    decay = evenness * decay_for(settings, None if is_unlike else now.overfit)
-    decay = settings.balanced_decay if now.is_redrawn else decay
-    if 2 * sum(each.lacks_a_class for each in readings.values()) > len(readings):  # nobody could teach it again
-        decay = min(decay, settings.decay)
-    pace = now.attempt.pace(settings, decay, scheduled, share)
+    now = replace(now, evenness=evenness, is_unlike=is_unlike)
+    pace = now.attempt.pace(settings, _decay(settings, now, [*readings.values()]), scheduled, share)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
         pace=pace._replace(rate=evenness * pace.rate, floor=now.floor or 1.0, boost=_boost(settings, now, share)),
-        evenness=evenness,
-        is_unlike=is_unlike,
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
     )
 
 
+def _decay(settings: PaceSettings, now: Steering, readings: list[Reading]) -> float:
+    if 2 * sum(each.lacks_a_class for each in readings) > len(readings):  # nobody could teach it again
+        return now.evenness * settings.decay
+    if now.is_redrawn:
+        return settings.balanced_decay
+    decay = decay_for(settings, None if now.is_unlike else now.overfit)
+    if (slope := _slope(settings, now)) is not None and any(each.has_classes for each in readings):
+        decay = max(decay, classifiers_decay(settings, slope))
+    return now.evenness * decay
+
+
 def _boost(settings: PaceSettings, now: Steering, share: float) -> float:
-    """None for a start that is worth keeping, or for a model that cannot even bear the usual steps."""
-    if settings.has_parent or now.attempt.number or now.is_redrawn or (now.floor or 1.0) < 1:
+    """None for a model that cannot even bear the usual steps."""
+    if (slope := _slope(settings, now)) is None or (now.floor or 1.0) < 1:
         return 1.0
     is_gaining = now.furthest < LAST_BOOST and now.gain.first < now.gain.second
-    return boost_for(now.pace.boost, now.growth, share) if is_gaining else now.pace.boost
+    return boost_for(now.pace.boost, slope, share) if is_gaining else now.pace.boost
+
+
+def _slope(settings: PaceSettings, now: Steering) -> float | None:
+    """None for a start that is worth keeping, or if withheld rows say nothing of the loss that trains."""
+    return None if settings.has_parent or now.attempt.number or now.is_redrawn else slope_of(now.growth)
 
 
 def _tried(

@@ -44,7 +44,7 @@ class Member:
         evidence, average = self._source.shift.evidence(self._rows), self._average
         losses = self._trained, self._withheld, average
         compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
-        tried = self._floor, self._enlarged, self._lacks_a_class
+        tried = self._floor, self._enlarged, self._lacks_a_class, self._source.has_classes
         known = self._rows, evidence, self._source.classes
         return Reading(*known, *losses, self._fit, self._leaning, *compared, *tried)
 

@@ -83,6 +83,12 @@ class TaskSource:
             self.on_error(error)
         return self._classes or {}
 
+    @property
+    def has_classes(self) -> bool:
+        with tolerated():
+            return self._gradients.objective.kind == "classes"
+        return False
+
     def on_error(self, cause: Exception | str) -> None:
         self._gradients.on_error(cause)
 
