@@ -83,7 +83,7 @@ def train(trial, run, settings):
                 means = torch.stack([trained, losses(trial, some, withheld=True), averages[some]], 1).tolist()
             for site, own in zip(some.tolist(), means, strict=True):
                 sums = (Loss(WITHHELD_ROWS * each, WITHHELD_ROWS) for each in own)
-                readings[site] = Reading(readings[site].rows, (), {}, *sums, visit=steering.visits)
+                readings[site] = Reading(readings[site].rows, {}, *sums, visit=steering.visits)
         replica.add_gradient(totals := {}, 1)
         for state, total in zip(states, replica.as_blocks(totals, 1), strict=True):
             state.rule.steps += 1

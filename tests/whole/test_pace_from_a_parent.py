@@ -13,7 +13,7 @@ def retreats(settings, overfit, since=0.0):
     steering = Steering()
     for visit in range(VISITS):
         withheld = 8.0 * (overfit if visit / VISITS >= since else 1)
-        reading = Reading(880, (), {}, Loss(80.0, 800), Loss(withheld, 80), Loss(800.0, 80), visit=steering.visits)
+        reading = Reading(880, {}, Loss(80.0, 800), Loss(withheld, 80), Loss(800.0, 80), visit=steering.visits)
         readings = dict.fromkeys(range(visit % 10, 300, 10), reading)
         steering = steer(WholeSettings(pace=settings), steering, readings, visit / VISITS, 1 / VISITS)
     return steering.attempt.number

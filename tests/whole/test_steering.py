@@ -30,7 +30,7 @@ def with_losses(trained_at, overfit=1.0, wild=None, average=30, harder=0):
         loss = trained_at(last[0], last[1].pace.rate) * (1 + site % 3)
         withheld = wild if wild and site == 7 else (overfit if last[0] > 0.1 else 1) * loss + harder
         losses = Loss(90 * loss, 90), Loss(10 * withheld, 10), Loss(10 * average, 10)
-        return Reading(100, (), {}, *losses, visit=last[1].visits)
+        return Reading(100, {}, *losses, visit=last[1].visits)
 
     return visits(reading_of)
 
@@ -94,29 +94,29 @@ def test_members_count_by_rows_or_else_by_the_rarity_of_their_classes():
     assert last.classes == (7990, 0, 10) and last.shares[9] > 50 * last.shares[19]
 
 
-@pytest.mark.parametrize("reading", [Reading(0), Reading(9, (math.nan,) * 35), Reading(9, classes={1 << 30: 1})])
+@pytest.mark.parametrize("reading", [Reading(0), Reading(9, classes={1 << 30: 1})])
 def test_an_unsound_reading_has_no_share(reading):
     assert list(steer(SETTINGS, Steering(), {0: reading, 1: Reading(9)}, 0, 0.1).shares) == [1]
 
 
 @pytest.mark.parametrize("knows_sites", [True, False])
-@pytest.mark.parametrize("scores_all_classes", [True, False])
-def test_the_loss_is_adjusted_only_where_known_sites_are_scored_on_another_mix(scores_all_classes, knows_sites):
+@pytest.mark.parametrize("asks", [True, False])
+def test_the_loss_is_adjusted_once_the_model_knows_the_sites_of_a_task_that_asks(asks, knows_sites):
     """The model is right on every row. Once the loss is adjusted, nobody measures it any more."""
 
     def reading_of(site, last):
         own = np.array([700, *np.roll([280, 10, 10], site)])
         mix = ClassMix(own, np.array([0.7, 0.1, 0.1, 0.1]))
         outputs = 9 * np.eye(4).repeat(own // 10, 0) + knows_sites * 0.3 * np.log(own)
-        leaning = mix.leaning(outputs) if last and not last[1].adjusts else None
-        return Reading(1000, tuple(mix.evidence(1000).tolist()) * scores_all_classes, leaning=leaning)
+        leaning = mix.leaning(outputs) if asks and last and not last[1].adjusts else None
+        return Reading(1000, leaning=leaning)
 
-    assert {each.adjusts for each in visits(reading_of)[50:]} == {scores_all_classes and knows_sites}
+    assert {each.adjusts for each in visits(reading_of)[50:]} == {asks and knows_sites}
 
 
 def test_withheld_rows_do_not_judge_passes_that_draw_rare_classes_more_often():
     """An average that calls every row healthy has the lower loss on those."""
-    reading = Reading(100, (), {0: 97, 1: 3}, Loss(45.0, 90), Loss(9.0, 10), Loss(1.0, 10))
+    reading = Reading(100, {0: 97, 1: 3}, Loss(45.0, 90), Loss(9.0, 10), Loss(1.0, 10))
     assert not visits(lambda *_: reading)[-1].attempt.number
 
 
@@ -138,7 +138,7 @@ def with_sureness(sureness_at, loss=1.0):
             return Reading(100)
         slope = 0.01 * (sureness_at(site, last[1]) + random.normal())
         fit, losses = Fit(256, 1.0, 1.0, slope, 0.01, 0.0, 0.0, 0.0), (Loss(10 * each, 10) for each in (loss, loss, 1))
-        return Reading(100, (), {}, *losses, fit=fit, visit=last[1].visits)
+        return Reading(100, {}, *losses, fit=fit, visit=last[1].visits)
 
     return visits(reading_of)
 

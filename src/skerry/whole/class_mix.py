@@ -1,18 +1,13 @@
-"""Whether passes take each site's own mix of classes out of the loss: journal/bug-113-class-weights.md.
+"""Takes a site's own mix of classes out of the loss, if the task asks: journal/bug-113-class-weights.md.
 
 Plain cross-entropy gives the model that is best for the pooled rows. But any fault may occur at any site, and then a
 model that recognises sites and guesses their usual faults does badly. Adding the site's mix to the outputs in the loss
-(Menon et al. 2021) prevents that, and does great harm where sites keep their mix. Only how the site differs from the
-fleet is taken out, so no class counts for more or less than it did.
+(Menon et al. 2021) prevents that, and does great harm where sites keep their mix. Both cases can have the same training
+rows, so the task says which it is. Only how the site differs from the fleet is taken out.
 
-Both cases can have the same training rows, so the task says which it is. The adjusted loss teaches nothing about two
-classes that never meet. So sites must have most classes, or else enough of them in mixes that overlap as by chance.
-Where classes are dealt out among the sites, their differences from an even mix cancel, and the loss stays plain.
-
-The adjusted loss learns less from each row. So whole passes also wait until the model leans towards sites' own classes.
+The adjusted loss learns less from each row. So whole passes take it up once the model leans towards sites' own classes.
 """
 
-import math
 from typing import Any
 
 import numpy as np
@@ -20,12 +15,8 @@ from numpy.typing import NDArray
 
 from skerry.tensors.addends import Values
 
-BUCKETS = 32  # classes share these, so that the evidence has one size
-LEAST_SEEN, MOST_SEEN = 0.15, 0.75  # of the fleet's classes, at the mean site
 BLEND = 0.02  # of the fleet's mix into the site's, so that no class is ruled out
 FEWEST_LEANING = 4  # classes. Fewer leave too few beside the winner to show a leaning
-
-NO_EVIDENCE = np.zeros(3 + BUCKETS, np.float32)
 
 
 class ClassMix:
@@ -38,13 +29,6 @@ class ClassMix:
         self.training, width = training, max(len(training), len(fleet))
         # The fleet has counted only the rows that it drew.
         self.fleet = np.where((fleet := _padded(fleet, width)) > 0, fleet, _padded(training, width) / training.sum())
-
-    def evidence(self, weight: int) -> Values:
-        """The site's part of what `wants_adjustment` reads, in a mean that has this weight."""
-        width = BUCKETS * math.ceil(len(self.fleet) / BUCKETS)
-        own, even = (_padded(each / each.sum(), width) for each in (self.training, self.fleet > 0))
-        folded = (own - even).reshape(-1, BUCKETS).sum(axis=0)
-        return np.array([1, even[own > 0].sum(), weight * (folded @ folded), *folded], np.float32)
 
     def shift(self, classes: int) -> Values:
         """What to add to the outputs in the loss."""
@@ -68,9 +52,3 @@ class ClassMix:
 
 def _padded(counts: NDArray[Any], classes: int) -> NDArray[np.float64]:
     return np.pad(counts.astype(np.float64), (0, max(0, classes - len(counts))))[:classes]
-
-
-def wants_adjustment(mean_evidence: Values, total_weight: float) -> bool:
-    asks, seen, square, *difference = mean_evidence.tolist()
-    left_over, if_independent = math.fsum(each * each for each in difference), square / total_weight
-    return bool(asks > 0.5 and (seen > MOST_SEEN or seen * left_over > LEAST_SEEN * if_independent))

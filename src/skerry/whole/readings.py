@@ -19,13 +19,12 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a member says before a visit. Its losses are from its last visit."""
 
     rows: int
-    evidence: tuple[float, ...] = ()  # of its `ClassMix`
     classes: dict[int, int] = {}  # the rows of each, if the metric counts all classes alike
     trained: Loss = Loss()  # of the view, on the rows that the gradient was taken on
     withheld: Loss = Loss()  # of the view, on the rows that steer
     average: Loss = Loss()  # of the average, on those same rows
     fit: Fit | None = None  # of the view
-    leaning: float | None = None  # of the view, by its `ClassMix`
+    leaning: float | None = None  # of the view, by its `ClassMix`, if the task has any class anywhere
     visit: int = 0  # whose view that was, as its steering counted
     drawn: tuple[Loss, Loss] | None = None  # of the view and the average, on the same rows drawn by their `worths`
     returned: float = 0.0  # how far the mean loss was above the average's after an absence, until that is made up for
@@ -42,9 +41,9 @@ class Steering(Struct, frozen=True, array_like=True):
     adjusts: bool = False  # the loss, for each site's mix of classes
     shares: dict[int, float] = {}  # by member. Any other has none
     is_falling: bool = False
-    counted: bytes = b""  # a bit for each site that is in the next three
+    counted: bytes = b""  # a bit for each site that is in the next two
     rows: int = 0
-    evidence: tuple[float, ...] = ()  # the mean by rows
+    unused: tuple[float, ...] = ()  # since 0.14.0
     classes: tuple[int, ...] = ()
     gain: Losses = Losses()  # on withheld rows: of the views, and of the average
     overfit: Losses = Losses()  # of the views: on withheld rows, and on trained ones

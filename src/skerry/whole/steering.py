@@ -8,11 +8,9 @@ import math
 from collections.abc import Mapping
 from statistics import median_low
 
-import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.whole import WholeSettings
-from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import left_out
 from skerry.whole.losses import Loss as Loss
 from skerry.whole.losses import mean_loss
@@ -54,8 +52,7 @@ def steer(
         cell_loss=mean_loss({member: each.withheld for member, each in readings.items()}),
         leaning=kept * last.leaning + (1 - kept) * median_low(leanings or [last.leaning]),
     )
-    adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
-    adjusts = adjusts and (last.adjusts or now.leaning > MOST_LEANING)
+    adjusts = last.adjusts or now.leaning > MOST_LEANING
     shares = _shares(now, readings)
     now = tuned(settings.pace, last, now, readings, shares, scheduled, share)
     return replace(now, adjusts=adjusts, shares={member: _tempered(each, progress) for member, each in shares.items()})
@@ -67,20 +64,12 @@ def _surveyed(known: Steering, readings: Mapping[int, Reading]) -> Steering:
     if not (new := {member: each for member, each in readings.items() if not counted >> member & 1}):
         return known
     counted |= sum(1 << member for member in new)
-    parts: list[Steering | Reading] = [known, *new.values()]
-    rows, classes = sum(each.rows for each in parts), list(known.classes)
-    evidence = np.average([each.evidence or NO_EVIDENCE for each in parts], 0, [each.rows for each in parts])
+    rows, classes = known.rows + sum(each.rows for each in new.values()), list(known.classes)
     for each in new.values():
         for label, count in each.classes.items():
             classes += [0] * (label + 1 - len(classes))
             classes[label] += count
-    return replace(
-        known,
-        counted=bitmap(counted),
-        rows=rows,
-        evidence=tuple(evidence.tolist()) if evidence.any() else (),
-        classes=tuple(classes),
-    )
+    return replace(known, counted=bitmap(counted), rows=rows, classes=tuple(classes))
 
 
 def _shares(known: Steering, readings: Mapping[int, Reading]) -> dict[int, float]:
@@ -103,7 +92,5 @@ def _is_sound(member: int, reading: Reading) -> bool:
     return (
         0 <= member < MOST_SITES
         and 0 < reading.rows < MOST_ROWS
-        and len(reading.evidence) in (0, len(NO_EVIDENCE))
-        and all(abs(each) < 4 * MOST_ROWS for each in reading.evidence)
         and all(0 <= label < MOST_CLASSES and 0 <= rows < MOST_ROWS for label, rows in reading.classes.items())
     )

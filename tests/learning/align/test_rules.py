@@ -3,33 +3,9 @@ import pytest
 import torch
 
 from skerry.formats.align import AlignSettings
-from skerry.formats.class_shares import FleetMix
 from skerry.learning.align.judge import Judge, Losses
 from skerry.learning.align.sketch import Directions, RankScheduler
 from skerry.learning.align.whitening import Side
-from skerry.whole.class_mix import ClassMix, wants_adjustment
-
-
-def adjusts(training):
-    fleet = FleetMix.of(training.astype(float), training.sum()).expected
-    evidence = [ClassMix(counts, fleet).evidence(counts.sum()) for counts in training]
-    return wants_adjustment(np.average(evidence, 0, training.sum(1)), training.sum())
-
-
-@pytest.mark.parametrize("sites", [6, 300])
-def test_the_loss_is_adjusted_where_the_task_asks_and_classes_meet(sites):
-    random = np.random.default_rng(0)
-    assert adjusts(random.multinomial(1400, random.dirichlet(np.full(12, 0.1), sites)))
-
-
-def test_sites_with_one_class_of_many_each_keep_the_plain_loss():
-    assert not adjusts(500 * np.eye(30, dtype=np.int64)[np.random.default_rng(0).integers(30, size=100)])
-
-
-@pytest.mark.parametrize(("kinds", "copies"), [(4, 1), (2, 2)])
-def test_so_do_sites_whose_classes_never_meet_the_others(kinds, copies):
-    own = np.kron(np.eye(kinds, dtype=np.int64), np.full((copies, 2), 500))
-    assert not adjusts(own) and adjusts(own + 20)
 
 
 def test_a_later_pass_wins_a_near_tie_but_the_loss_cannot_creep_up():

@@ -24,7 +24,6 @@ from skerry.learning.influence.gauge import FIRST_LOSS, logarithm
 from skerry.learning.influence.readings import PassGauge
 from skerry.tensors.addends import Values, decode
 from skerry.tensors.state import State
-from skerry.whole.class_mix import NO_EVIDENCE, ClassMix
 from skerry.whole.contradiction import FIRST_PROGRESS, Finding
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
@@ -73,7 +72,7 @@ class Aligner:
         self._has_sent_gradients = self._has_sent_reading = False
         self._gradients: dict[str, Tensor] = {}
         self._gradient_rows, self._loss_sum = 0, 0.0
-        self.class_mix: ClassMix | None = None  # for the glue to set, if the loss could be adjusted
+        self.asks_to_adjust = False  # for the glue to set, if the task has any class anywhere
         self.finding: Finding | None = None  # likewise: why the site is to add no gradient and no loss
         self.present: Present = ()  # likewise
         self._measured: int | None = None
@@ -100,7 +99,7 @@ class Aligner:
 
     @property
     def adjusts(self) -> bool:
-        """Whether the fleet has found that the loss should be adjusted for each site's `class_mix`."""
+        """Whether the fleet's loss is adjusted for each site's mix of classes."""
         return bool(self._shared.notes.adjusts)
 
     @property
@@ -177,8 +176,8 @@ class Aligner:
         shared, size = self._shared, self._plan.each_pass
         self._has_sent_gradients, self._has_sent_reading = not shared.notes.is_surveying, False
         if shared.notes.is_surveying:
-            evidence = self.class_mix.evidence(self._rows) if self.class_mix else NO_EVIDENCE
-            exact = [self._with_reading(evidence)] if shared.notes.adjusts is None else []
+            asks = np.array([self.asks_to_adjust], np.float32)
+            exact = [self._with_reading(asks)] if shared.notes.adjusts is None else []
             self._sent = deal(exact, shared.norms.take(), self._rows, size)
             return self._sent
         if self.finding:

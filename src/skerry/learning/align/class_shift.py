@@ -7,7 +7,6 @@ the task asks for it: see `whole.class_mix`. Both come from rows that train.
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property, partial
-from statistics import fmean
 
 import numpy as np
 import torch
@@ -40,16 +39,13 @@ class ClassShift:
         self.is_drawn = False  # rare classes are drawn more often, which balances them already. Until `adjust`
         self._is_wanted = False
         self._present: Present = ()
-        self._leanings: list[float] | None = None
+        self._leaning: float | None = None
+        self._is_watching = False
 
     def tell(self, aligner: Aligner) -> None:
-        """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
-        aligner.class_mix = self.vote
+        """Before each round's gradients: says what the task asks for, and learns what the fleet's loss is."""
+        aligner.asks_to_adjust = bool(self.vote)
         self.adjust(aligner.adjusts, aligner.present)
-
-    def evidence(self, rows: int) -> tuple[float, ...]:
-        """What whole passes decide by. Empty if the site has no say."""
-        return tuple(self.vote.evidence(rows).tolist()) if self.vote else ()
 
     def adjust(self, is_wanted: bool, present: Present = ()) -> Floats | None:
         """Outside the passes. Returns the fleet's mix of classes, if the loss is then adjusted towards that."""
@@ -71,16 +67,16 @@ class ClassShift:
         return None
 
     def take_leaning(self) -> float | None:
-        """That of `ClassMix`, over the outputs for the plain loss since the last call."""
-        leanings, self._leanings = self._leanings, []
-        return fmean(leanings) if leanings else None
+        """That of `ClassMix`, on the first batch with the plain loss since the last call."""
+        leaning, self._leaning, self._is_watching = self._leaning, None, True
+        return leaning
 
     @contextmanager
     def applied(self) -> Iterator[None]:
         hooks: list[Callable[[Tensor], Tensor]] = []
         if self._is_wanted and self._own:
             hooks.append(partial(_without_own_mix, self._own))
-        elif self._leanings is not None and self.vote:
+        elif self._is_watching and self.vote:
             hooks.append(self._watch)
         if not self.is_drawn and self._balanced:
             hooks.append(partial(balancing, known=self._mix.shares, are_flags=self._balanced.kind == "flags"))
@@ -88,9 +84,10 @@ class ClassShift:
             yield
 
     def _watch(self, outputs: Tensor) -> Tensor:
-        assert self._own and self._leanings is not None
+        assert self._own
         if len(lines := outputs.detach().flatten(0, -2)[:MOST_WATCHED]):
-            self._leanings.append(self._own.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy()))
+            self._leaning = self._own.leaning(lines.float().nan_to_num(0, 0, 0).cpu().numpy())
+            self._is_watching = False
         return outputs
 
     @cached_property

@@ -25,7 +25,6 @@ from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
-from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 
 AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 WARM_UP_STEPS = 8
@@ -64,7 +63,7 @@ class _Notes(msgspec.Struct, array_like=True):
     steps: int = 0
     surveys: int = 0
     is_surveying: bool = True
-    adjusts: bool | None = None  # until the fleet has pooled its evidence
+    adjusts: bool | None = None  # until the sites have said what their task asks for
     fleet_rows: float = 0.0  # as the last turn's weight suggests
     steadiness: float = FORGETFUL
     training_loss: float = 0.0
@@ -241,7 +240,7 @@ class SharedModel:
         means, notes = gather(totals, self.norms.size), self.notes
         self._weigh(means.weights)
         if notes.adjusts is None and means.weights[0]:
-            notes.adjusts = wants_adjustment(means.exact[0][: len(NO_EVIDENCE)], means.weights[0])
+            notes.adjusts = bool(means.exact[0][0] > 0.5)
         has_news = self.norms.correct(means.rounded) or not all(means.weights)
         notes.surveys += 1
         notes.is_surveying = has_news and notes.surveys < SURVEY_SHARE * self._plan.site_passes

@@ -13,7 +13,6 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.statistics.balance import balancing
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tensors.addends import Values
 from skerry.validation.split import Withholding
 from skerry.whole.class_mix import ClassMix
 
@@ -36,8 +35,7 @@ class CellGradients:
 
     def add_to(self, aligner: Aligner) -> None:
         self._adjusts = aligner.adjusts
-        if not aligner.turn.number and all(self._mixes):
-            aligner.class_mix = _PooledMix(self._mixes, self._weights.tolist())
+        aligner.asks_to_adjust = not aligner.turn.number and all(self._mixes)
         for chosen in torch.split(
             self._training.draw(self._weights, aligner.wanted_rows, float(torch.rand(()))), BATCH_ROWS
         ):
@@ -82,11 +80,3 @@ class _Pool:
         within = (shares[owners] - points) / weights[owners] if offset == 0.5 else torch.rand(count)
         firsts = self._counts.cumsum(0) - self._counts
         return firsts[owners] + (within * self._counts[owners]).long().clamp_max(self._counts[owners] - 1)
-
-
-class _PooledMix(ClassMix):
-    def __init__(self, mixes: list[ClassMix | None], weights: list[int]) -> None:
-        self._parts = [(mix, weight) for mix, weight in zip(mixes, weights, strict=True) if mix]
-
-    def evidence(self, weight: int) -> Values:
-        return np.asarray(sum(each / weight * mix.evidence(each) for mix, each in self._parts), np.float32)

@@ -41,11 +41,10 @@ class Member:
         self._floor, self._wants_floor = replica.floor_share(source.some_rows), False
 
     def reading(self) -> Reading:
-        evidence, average = self._source.shift.evidence(self._rows), self._average
-        losses = self._trained, self._withheld, average
+        losses = self._trained, self._withheld, self._average
         compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
         tried = self._floor, self._enlarged, self._lacks_a_class, self._source.has_classes
-        known = self._rows, evidence, self._source.classes
+        known = self._rows, self._source.classes
         return Reading(*known, *losses, self._fit, self._leaning, *compared, *tried)
 
     def send(
@@ -93,7 +92,8 @@ class Member:
     def choose_rows(self, has_time: Callable[[], bool] = lambda: True, pool: int = POOL) -> None:
         """After `send`, at the same weights."""
         loss = self._source.choose(self._taken_rows, pool, has_time)
-        self._trained = loss if loss.rows else self._trained
+        if loss.rows:  # chosen rows are no fair sample for either
+            self._trained, self._leaning = loss, self._source.shift.take_leaning()
 
     def score_view(self) -> None:
         """After `send`, at the same weights."""
