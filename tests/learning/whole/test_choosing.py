@@ -192,3 +192,16 @@ def test_a_slow_member_chooses_only_as_many_as_it_had_time_for_and_stops_in_time
     member.send(Steering(), 8 * VISIT, has_time=lambda: False)
     member.choose_rows(iter([True, True, False]).__next__)
     assert member.reading().trained.rows == 3 * VISIT
+
+
+@pytest.mark.parametrize(("size", "wants_larger"), [(0.3, True), (30.0, False)])
+def test_a_member_tries_larger_matrices_and_leaves_its_model_as_it_was(size, wants_larger):
+    torch.manual_seed(0)
+    labels, model = torch.arange(ROWS) % 3, nn.Linear(3, 3)
+    model.weight.data = size * torch.eye(3)
+    _, member = member_of(Rows(torch.eye(3)[labels] + torch.randn(ROWS, 3), labels), model)
+    member.send(Steering(), VISIT, present=((2, 0.01),) * wants_larger)
+    member.score_view()
+    said = member.reading()
+    assert said.enlarged.rows == said.withheld.rows and (said.enlarged.sum < said.withheld.sum) == wants_larger
+    assert model.weight.equal(size * torch.eye(3)) and said.has_classes and said.lacks_a_class == wants_larger
