@@ -15,7 +15,7 @@ SITES, VISITS, SETTINGS = 8, 100, WholeSettings()
 
 def started():
     source = mock.Mock(classes={}, begin_pass=lambda *_: 0, fit=lambda _: None)
-    source.shift.evidence.return_value = ()
+    source.shift.take_leaning.return_value = None
     return Member(Replica(nn.Linear(2, 2), WholeSettings()), source, SETTINGS.coding, 1000, 48, cells=2), source
 
 
@@ -33,6 +33,6 @@ def test_harm_that_sites_find_after_a_restart_counts_unless_they_were_away(misse
             losses = 900 if visit >= 30 and site < 4 else 100, 100  # of the view, and of the average
             source.steering_loss.side_effect = [Loss(each, 100) for each in losses]
             member.send(steering, 48)
-            member.score_view()
+            member.score_view(has_time=lambda: False)
             member.score_average()
     assert steering.attempt.number == retreats

@@ -95,11 +95,11 @@ class Member:
         if loss.rows:  # chosen rows are no fair sample for either
             self._trained, self._leaning = loss, self._source.shift.take_leaning()
 
-    def score_view(self) -> None:
+    def score_view(self, has_time: Callable[[], bool] = lambda: True) -> None:
         """After `send`, at the same weights."""
         self._withheld = _finite(self._source.steering_loss())
         self._drawn = _finite(self._source.drawn_loss()) if self._is_redrawn else Loss(), Loss()
-        if self._wants_enlarged and self._withheld.rows:
+        if self._wants_enlarged and self._withheld.rows and has_time():
             with self._replica.enlarged(ENLARGED):
                 self._enlarged = _finite(self._source.steering_loss())
         self._fit = self._source.fit(self._least_rows)

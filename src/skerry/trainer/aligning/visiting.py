@@ -66,14 +66,14 @@ class Visitor:
             case Read():
                 if member and is_unscored:
                     member.choose_rows(timer(self._choosing_s))
-                    self._score(member)
+                    self._score(member, timer(self._choosing_s))
                 return Offer(kinds=replica.kinds, reading=member.reading() if member else None)
             case Correct() if is_loaded:
                 return self._corrected()
         return Offer()
 
-    def _score(self, member: Member) -> None:
-        member.score_view()
+    def _score(self, member: Member, has_time: Callable[[], bool]) -> None:
+        member.score_view(has_time)
         if member.wants_average:
             self._replica.load((block, block.base) for block in self._replica.blocks)
             member.score_average()
