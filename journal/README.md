@@ -94,6 +94,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [steering-whole-passes](steering-whole-passes.md) | Whole passes take many rows, decay only as far as they overfit, and go back to a start that they harm | Current |
 | [whole-matrices](whole-matrices.md) | A block is a whole matrix, or the fewest pieces that an owner can gather in time | Current |
 | [architectures](architectures.md) | A small matrix steps by a floor, as far as a trial step shows that the model bears it. A task can state a role and a rate | Current |
+| [finding-the-rate](finding-the-rate.md) | Steps get longer while withheld rows want larger matrices, and a classifier gets some decay from the start | Current |
 | [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Replaced |
 | [standing-owners](standing-owners.md) | Each lot of whole passes has a standing owner and a standby, so outages lose no steps | Current |

@@ -20,6 +20,28 @@ at a cosine above 0.95 to some row, and the median of the best cosines. There ar
 
 The last column stands in for a sketched pass, whose addend reaches a parent in a tree unsummed too. It is no real message, but it shows that those passes have the same weakness.
 
+## With chosen rows
+
+`python -m experiments.whole.exposure chosen` gives the same figures for [chosen rows](chosen-rows.md), with their weights, from a pool six times as large. *Early* is while near misses count for more.
+
+| Accuracy | Rows | In turn | None to spare, early | Chosen, early | Chosen, last | The same, blurred by 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90.1% | 48 | **100%**, 0.99 | **100%**, 1.00 | 0%, 0.82 | 0%, 0.71 | 0%, 0.72 |
+| | 256 | 0%, 0.80 | **2%**, 0.87 | 0%, 0.48 | 0%, 0.42 | 0%, 0.45 |
+| | 2,048 | 0%, 0.42 | 0%, 0.47 | 0%, 0.34 | 0%, 0.34 | 0%, 0.34 |
+| 98.8% | 48 | **100%**, 1.00 | **100%**, 1.00 | **100%**, 1.00 | **100%**, 1.00 | 0%, 0.89 |
+| | 256 | **100%**, 1.00 | **100%**, 1.00 | 0%, 0.84 | **5%**, 0.83 | 0%, 0.69 |
+| | 2,048 | 0%, 0.76 | 0%, 0.77 | 0%, 0.47 | 0%, 0.46 | 0%, 0.42 |
+| 99.8% | 48 | **100%**, 1.00 | **100%**, 1.00 | **100%**, 1.00 | **100%**, 1.00 | 0%, 0.91 |
+| | 256 | **100%**, 1.00 | **98%**, 1.00 | **100%**, 0.99 | **100%**, 0.99 | 0%, 0.88 |
+| | 2,048 | **98%**, 0.99 | **100%**, 0.99 | 0%, 0.79 | 0%, 0.77 | 0%, 0.65 |
+
+What matters is how many rows of the pool are wrong. With 5 or fewer a row always showed, with 18 seldom, and with 24 or more never. Choosing therefore hides as well as six times the rows would, and does nothing for a site without spare rows.
+A large site at the default of 2,048 rows no longer shows one to this attack.
+
+**What is left is not closed.** A blur of 1 takes every cell under our bar of 0.95, but leaves guesses at 0.9, which is still most of a row. It also makes easy rows loud, so it would pass the test and protect little.
+It cost small sites 1.1 points below, and a blur of 2 cost 4.8. Both are over the half point that we would pay.
+
 ## The cures
 
 Both change the error at the model's outputs, so they reach every layer. *Bounded*: no row counts for more than the 16th loudest.
