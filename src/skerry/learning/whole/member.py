@@ -41,11 +41,22 @@ class Member:
         self._floor, self._wants_floor = replica.floor_share(source.some_rows), False
 
     def reading(self) -> Reading:
-        losses = self._trained, self._withheld, self._average
-        compared = self._visit, self._drawn if self._is_redrawn else None, self._returned
-        tried = self._floor, self._enlarged, self._lacks_a_class, self._source.has_classes
-        known = self._rows, self._source.classes
-        return Reading(*known, *losses, self._fit, self._leaning, *compared, *tried)
+        return Reading(
+            self._rows,
+            self._source.classes,
+            trained=self._trained,
+            withheld=self._withheld,
+            average=self._average,
+            fit=self._fit,
+            leaning=self._leaning,
+            visit=self._visit,
+            drawn=self._drawn if self._is_redrawn else None,
+            returned=self._returned,
+            floor=self._floor,
+            enlarged=self._enlarged,
+            lacks_a_class=self._lacks_a_class,
+            has_classes=self._source.has_classes,
+        )
 
     def send(
         self,
