@@ -20,6 +20,7 @@ from skerry.waiting import Background, Backoff, now
 GRACE_PATIENCES = 2
 LONGEST_DISK_PATIENCES = 2
 AMPLE_SHARE = 2  # times the commit's bytes, as when those of aligning are still to come
+ABSENCES = 4  # times the longest that has been seen: for so long a site may yet come back
 LOW_SHARE = 0.4  # of the commit's bytes; about what is left of them after a commit without faults
 
 
@@ -82,12 +83,20 @@ class Context:
     def has_ample_bytes(self) -> bool:
         return self.account.ledger.bulk_room > AMPLE_SHARE * self.plan.budget.merge_bytes
 
+    @property
+    def repair_s(self) -> float:
+        """For how long the average leaves a silent site's work undone, if the bytes to redo it would buy passes."""
+        visits = self.plan.align and self.plan.align.visits
+        if not visits or self.peers.standing.has_order:
+            return 0.0
+        return min(visits.absence_s or 0, max(2 * self.grace_s, ABSENCES * self.health.longest_absence_s))
+
     def defers_repairs(self) -> bool:
         """Whether to give absent members time to return, before redoing their work. That only saves bytes."""
         is_low = self.account.ledger.bulk_room < LOW_SHARE * self.plan.budget.merge_bytes
-        buys_passes = bool(self.plan.align and self.plan.align.visits)  # with every byte that the average leaves
-        state = CellState.STEADY if self.has_ample_bytes() and not buys_passes else self.cell_state()
-        return state is CellState.FLAPPING or (state is CellState.DEGRADED and (is_low or self.health.has_restarts()))
+        state = CellState.STEADY if self.has_ample_bytes() else self.cell_state()
+        is_degraded = state is CellState.DEGRADED and (is_low or self.health.has_restarts())
+        return bool(self.repair_s) or state is CellState.FLAPPING or is_degraded
 
     async def until_settled(self) -> None:
         """Wait before bulk that only this site needs, if it keeps losing its disk. Its peers pay for each attempt."""

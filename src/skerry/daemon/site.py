@@ -206,8 +206,8 @@ class Site:
             if (
                 self._commit.has_disk_failed()
                 or self._host.transport.is_slow(0.5 if self._context.has_ample_bytes() else CRAWLING_SHARE)
-                or now() - able_at > self.plan.merge.grace_s
-                or now() - abreast_at > self._context.stalled_s
+                or now() - able_at > self.plan.merge.grace_s + 2 * self._context.repair_s
+                or now() - abreast_at > self._context.stalled_s + self._context.repair_s
             ):
                 self._host.emit("slow")
                 self.peers.hand_off_work()

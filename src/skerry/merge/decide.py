@@ -20,7 +20,7 @@ from contextlib import suppress
 import msgspec
 
 from skerry.budget.meter import Purpose
-from skerry.cell.context import Context
+from skerry.cell.context import ABSENCES, Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import KEEPERS, majority
@@ -36,7 +36,7 @@ UNREACHABLE = "its cell could not reach it after the cutoff"
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
 MOST_GRACES = 2
-ABSENCES, MOST_LEEWAY = 4, 4  # times the longest absence that has been seen, and at most times the planned wait
+MOST_LEEWAY = 4  # times the planned wait
 QUIET_TICKS = 1.5  # a site's grace period begins when it is asked, so one that has not stored is asked this often
 LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
 OWN_FAULT_FACTOR = 2  # the same, for the first deadline

@@ -34,6 +34,7 @@ class Sum:
         self._prefetched: dict[Copy, None] = {}  # a set that keeps its order
         self._awaited: list[set[int]] = []
         self._begun: set[int] = set()
+        self._excluded: set[int] = set()
         self.by_cell: dict[int, PieceFetcher] = {}
 
     def own_pieces(self) -> list[int]:
@@ -63,6 +64,7 @@ class Sum:
         """Given a cell's decisions, its sums have a name and can be asked for."""
         context, merge = self._context, self._context.plan.merge
         records = [decision for decision in decisions if isinstance(decision, Record)]
+        self._excluded.update({*context.topology.cells[cell]} - {record.site for record in records})
         self.by_cell[cell] = PieceFetcher(
             context,
             self._piece_store,
@@ -121,6 +123,7 @@ class Sum:
 
     async def add_cells(self, series: str, total_weight: int, pieces: list[int]) -> None:
         sums = [self.by_cell[cell] for cell in range(len(self._context.topology.cells))]
+        await self._give_time_to(self._first_workers(pieces) if self._context.repair_s else set())
         await self._add(
             series,
             sums,
@@ -131,9 +134,7 @@ class Sum:
 
     async def _add_contributions(self, records: list[Record], pieces: list[int]) -> None:
         context, weights = self._context, [record.weight for record in records]
-        absent = {context.topology.workers(self._cell, piece)[0] for piece in pieces} - {context.me}
-        given_up = context.health.down_since.keys() - {record.site for record in records}  # the cell has waited already
-        await self._give_time_to({site for site in absent - given_up if context.health.pace(site) is Pace.FULL})
+        await self._give_time_to(self._first_workers(pieces))
         await self._add(
             self.by_cell[self._cell].series,
             [self._copies.of(record).sum_fetcher for record in records],
@@ -142,13 +143,19 @@ class Sum:
             lambda piece, addends: self._codec.add_parts(piece, addends, weights),
         )
 
+    def _first_workers(self, pieces: list[int]) -> set[int]:
+        """The other members whose work these are. The cell has waited already for those that it has excluded."""
+        context, health = self._context, self._context.health
+        sites = {context.topology.workers(self._cell, piece)[0] for piece in pieces} - {context.me}
+        return {site for site in sites - (self._excluded & health.down_since.keys()) if health.pace(site) is Pace.FULL}
+
     async def _give_time_to(self, absent: set[int]) -> None:
-        """While repairs are deferred, wait until these members have been gone for two grace periods."""
+        """While repairs are deferred, wait until these members have been gone for at least two grace periods."""
         if not absent:
             return
         context = self._context
         gone_at = max(context.peers.heard_at(member, context.health.down_since.get(member, now())) for member in absent)
-        left_s = gone_at + 2 * context.grace_s - now()
+        left_s = gone_at + max(2 * context.grace_s, context.repair_s) - now()
         self._awaited.append(absent)
         try:
             await until(lambda: not context.defers_repairs(), context.peers.changed, timeout_s=left_s)

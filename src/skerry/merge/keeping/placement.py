@@ -69,7 +69,7 @@ class Placement:
 
     async def _place(self) -> tuple[int, ...]:
         context = self._context
-        retries, wait_s = context.backoff(1), context.grace_s
+        retries, wait_s = context.backoff(1), max(context.grace_s, context.repair_s)
         asked: tuple[int, ...] = ()
         waits_until = -math.inf
         pauses = context.backoff(0.05, growth=1.5)
@@ -103,7 +103,7 @@ class Placement:
                 self._free_until = now() + context.grace_s
                 if self._choose() == keepers and len(keepers) == KEEPERS - 1 and not self._decided:
                     return keepers
-            wait_s = max(context.grace_s, retries.delay_s())
+            wait_s = max(context.grace_s, context.repair_s, retries.delay_s())
             self._unwilling.clear()
 
     async def _forgive(self, keepers: tuple[int, ...], retries: Backoff) -> None:
@@ -144,7 +144,7 @@ class Placement:
         context = self._context
         if context.peers.standing.averaged and now() > self._moved_at + context.plan.merge.store_deadline_s:
             return True  # a cell may stay degraded for good
-        if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
+        if not ((context.cell_state() is CellState.STEADY and not context.repair_s) or now() < self._free_until):
             return False
         if self._record.site != context.me or self._decided:  # the whole cell pays for a decided one
             return True
