@@ -13,6 +13,7 @@ from skerry.fleet.cells import CELL_SIZE, Topology
 from skerry.fleet.config import Precision, Turns
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import Plan, SitePlan
+from skerry.formats.structure import Cut, Feed, Structure
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
 from skerry.planning.visits import VisitCosts
@@ -47,6 +48,7 @@ class Setting:
     is_standing: bool | None = None  # of the owners in whole passes; None leaves it to the planner
     offline: float = 0.0  # as told to the planner
     outage_s: float | None = None
+    layer_width: int = 0  # of square layers, which have a core and so a small average. 0 gives one matrix
     poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
     shift_cells: int = Split.shift_cells
 
@@ -65,8 +67,15 @@ class Setting:
             budget=replace(plan.budget, merge_bytes=plan.budget.merge_bytes + spare_bytes),
         )
 
+    def _layout(self) -> Layout:
+        if not (side := self.layer_width):
+            return Layout((TensorSpec("weight", (ROWS, self.parameters // ROWS), "float32"),))
+        names = [f"{layer}.weight" for layer in range(round(self.parameters / side**2))]
+        cuts = tuple(Cut(name, rows=True, feeds=(Feed(0, 1, side),)) for name in names)
+        return Layout(tuple(TensorSpec(name, (side, side), "float32") for name in names), Structure(cuts))
+
     def _planned(self) -> Plan:
-        layout = Layout((TensorSpec("weight", (ROWS, self.parameters // ROWS), "float32"),))
+        layout = self._layout()
         budget_bytes = round(self.budget_models * layout.model_bytes)
         sites = tuple(
             SitePlan(f"site-{index}", f"region-{index % REGIONS}", budget_bytes, self.rate_bytes_s, self.rate_bytes_s)

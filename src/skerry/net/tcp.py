@@ -46,7 +46,7 @@ from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel, Replaced, Unreachable
 from skerry.waiting import Signal, change, now
 
-_MOST_CONNECTIONS = 104  # beyond this, idle ones are closed. With the detours, a site then has under 128 sockets
+_MOST_CONNECTIONS = 256  # beyond this, idle ones are closed. An owner of whole passes needs one to each site on shift
 _MOST_DETOURS = 16  # dials under way to sites that are no neighbours
 _SPARE_PAYLOAD_BYTES = 2**22
 _OBSERVER_BYTES_S = 12.5e6  # the observer has an office's link

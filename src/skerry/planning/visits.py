@@ -133,6 +133,7 @@ class VisitCosts:
         spare_s = max(0.0, duration_s / (laps * self.costs.cells) / self.delay(least_s) - least_s)
         gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
         visit_s = self.duration_s(min(gradient_s, max(work_s, ROW_S_A_VALUE * rows * self._values)))
+        outage_s = min(self.outage_s or 0, spare_s * laps * self.costs.cells / 4)  # the average may wait four of them
         change_bytes, gradient_bytes, state_bytes, total_bytes = map(round, self.payload_bytes)
         shift_cells = 0 if request.parent else request.split.shift_cells  # untried on a model that has much to forget
         return VisitPlan(
@@ -147,7 +148,7 @@ class VisitCosts:
             duration_s=duration_s,
             rows=rows,
             settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
-            absence_s=UNSET if request.grace_s else ABSENCE_SHARE * duration_s,
+            absence_s=UNSET if request.grace_s else max(ABSENCE_SHARE * duration_s, outage_s),
             standby_bytes=total_bytes if self.is_standing else UNSET,
             shift_cells=shift_cells if shifts.suits(shift_cells, self.costs.cells, laps) else UNSET,
         )
