@@ -1,8 +1,9 @@
 """The lists of chunks that this site holds, and getting a list from those that hold it. See `formats.chunks`.
 
-A list travels down the columns of the fleet: each cell that wants it pulls from the cell before, which passes chunks on
-as they arrive. So a site sends it once, however many want it. A site whose source is dead or slow turns to its own
-cell, whose uplinks are idle. A chunk that the site holds in another list is not pulled at all.
+A list travels down the columns of the fleet: each cell that wants it pulls from others, which pass chunks on as they
+arrive. Half of the chunks take one binary tree, and half another, whose inner nodes are the leaves of the first. So a
+site sends the list once, however many want it. A site whose source is dead or slow turns to its own cell, whose uplinks
+are idle. A chunk that the site holds in another list is not pulled at all.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from functools import partial
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
-from skerry.fleet.cells import Topology, rotated
+from skerry.fleet.cells import rotated
 from skerry.formats.chunks import CHUNKS_PREFIX, chunks_series, entries_in, entry_of, index_of, name_of, size_of
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.merge.keeping.sender import billed_bytes
@@ -25,6 +26,7 @@ from skerry.waiting import Signal, now, race, until
 HELPERS = 8  # members that share the work of a source that has failed
 FEWEST_BATCHES = 32  # a cell passes a batch on only once it has all of it
 ROUND_TRIPS_A_BATCH = 2
+SHORT_CHAIN = 6  # cells, for which two trees would be no quicker
 LAGGING = 2.0  # times the planned time
 
 
@@ -37,7 +39,6 @@ class _Download:
     upstreams: list[list[int]]  # that pieces take in turn: each leads from the site before this one back to a holder
     helpers: list[int]
     others: Callable[[], Iterable[int]]
-    siblings: int = 1  # that share the first source's uplink, with this site
     fetcher: PieceFetcher = field(init=False)
     batch: int = 1
     is_lagging: bool = False
@@ -102,16 +103,17 @@ class Chunks:
         takers: Sequence[int] | None = None,
         also: Callable[[], Iterable[int]] = tuple,
         maker: int | None = None,
+        spared: Collection[int] = (),
     ) -> list[bytes]:
         """Waits for as long as it takes. `holders` are the cells that made the list, and `takers` those that want it
         now, by default all. `also` gives more sites to try. It needs no quorum.
 
-        Members of the holders may lack a few chunks too. Those come from the `maker`, down two binary trees. The
-        inner members of one are the leaves of the other, so that none sends the list more than once in its cell.
+        Members of the holders may lack a few chunks too. Those come from the `maker`, down two trees of its cell,
+        in which the `spared` members pass nothing on.
         """
         series = chunks_series(name)
         while (chunks := await self.read(name)) is None:
-            download = self._downloads[series] = self._sources(holders, takers, also, maker)
+            download = self._downloads[series] = self._sources(holders, takers, also, maker, spared)
             try:
                 await self._download(name, purpose, download)
             finally:
@@ -164,22 +166,27 @@ class Chunks:
         return [series for series, held in self._store.held.items() if held and series.startswith(CHUNKS_PREFIX)]
 
     def _sources(
-        self, holders: Sequence[int], takers: Sequence[int] | None, also: Callable[[], Iterable[int]], maker: int | None
-    ) -> _Download:
+        self, holders: Sequence[int], takers: Sequence[int] | None, also: Callable[[], Iterable[int]],
+        maker: int | None, spared: Collection[int],
+    ) -> _Download:  # fmt: skip
         context, cells = self._context, self._context.topology.cells
         own, seat = context.topology.cell_of(context.me), context.topology.seat_of(context.me)
         chain = [*holders, *(cell for cell in takers or range(len(cells)) if cell not in holders)]
         place = chain.index(own) if own in chain else len(chain)
-        before = chain[place % len(holders) : place : len(holders)][::-1] if holders else []
-        upstreams = [[cells[cell][seat] for cell in before if seat < len(cells[cell])]]
-        siblings = 1
+        paths = [chain[place % len(holders) : place : len(holders)][::-1] if holders else []]
+        if len(holders) == 1 and place > 1 and len(chain) > SHORT_CHAIN:  # the second cell has the first copy
+            paths = [[*path, chain[0]] for path in _ancestors(own, chain[1], chain[2:])]
+        upstreams = [[cells[cell][seat] for cell in path if seat < len(cells[cell])] for path in paths]
         if maker is not None and own in (*holders, context.topology.cell_of(maker)):
-            upstreams, siblings = [_towards(context.topology, context.me, maker, order) for order in (1, -1)], 2
+            members = context.topology.members(maker)
+            mate, others = members[seat % len(members)], rotated(members, members.index(maker))[1:]
+            paths = _ancestors(mate, maker, [site for site in others if site not in spared])
+            upstreams = [[site for site in (mate, *path) if site != context.me] for path in paths]
         fellows = rotated(context.members, seat)[1:]
         column = [site for site in context.topology.neighbours(context.me) if site not in context.members]
         makers = [site for cell in holders[:1] if cell != own for site in rotated(cells[cell], seat)[:HELPERS]]
         rest = *fellows[HELPERS:], *column, *makers
-        return _Download(upstreams, fellows[:HELPERS], lambda: (*also(), *rest), siblings)
+        return _Download(upstreams, fellows[:HELPERS], lambda: (*also(), *rest))
 
     async def _download(self, name: bytes, purpose: Purpose, download: _Download) -> None:
         """Whatever does not match its digest is thrown away."""
@@ -201,7 +208,8 @@ class Chunks:
         download.batch = max(1, round(len(entries) * batch_bytes / size_bytes))
         download.fetcher.close()
         download.fetcher = fetcher(piece_bytes=size_bytes / max(1, len(entries)), batch=download.batch)
-        pieces, batch_s = range(1, len(entries) + 1), download.siblings * batch_bytes / site.down_bytes_s
+        pieces, batch_bytes = range(1, len(entries) + 1), download.batch * size_bytes / max(1, len(entries))
+        batch_s = len(download.upstreams) * batch_bytes / site.down_bytes_s  # in two trees, a source serves two sites
         await race(download.fetcher.obtain(pieces), self._watch_pace(name, download, batch_s))
         chunks = await store.get(series, pieces)
         wrong = await self._offload(lambda: [key for key, each in chunks.items() if entry_of(each) != entries[key - 1]])
@@ -229,11 +237,10 @@ class Chunks:
         await asyncio.Future()
 
 
-def _towards(topology: Topology, site: int, maker: int, order: int) -> list[int]:
-    """The site's counterpart in the maker's cell, and that one's ancestors in a binary tree under the maker."""
-    members = topology.members(maker)
-    heap = [maker, *rotated(members, topology.seat_of(maker))[1:][::order]]
-    path = [place := heap.index(members[topology.seat_of(site) % len(members)])]
-    while place:
-        path.append(place := place // 2)
-    return [heap[place] for place in path if heap[place] != site]
+def _ancestors(node: int, root: int, others: Sequence[int]) -> list[list[int]]:
+    """In each of two binary trees of the others under the root, the nearest first. Any other node is a leaf of both."""
+    paths = []
+    for heap in [root, *others], [root, *reversed(others)]:
+        place = heap.index(node) if node in heap else len(heap) + node % len(heap)
+        paths.append([heap[place >> level] for level in range(1, place.bit_length() + 1)])
+    return paths

@@ -229,7 +229,8 @@ def _last_roster(baton: Baton, caller: int, line: Sites, present: Mapping[int, P
     closings = course.closings + bool(writers or course.closings <= len(course.affords))
     # The first in line must send the result twice, which a poor site cannot.
     order = sorted(line, key=lambda site: (not present[site].can_write, site in slow, -present[site].spare_bytes))
-    return Roster(replace(baton, course=replace(course, closings=closings)), caller, tuple(order), writers=writers)
+    baton = replace(baton, course=replace(course, closings=closings))
+    return Roster(baton, caller, tuple(order), slow=tuple(slow), writers=writers)
 
 
 def _least_bytes_s(sites: Mapping[int, Presence], planned_bytes_s: float) -> float:

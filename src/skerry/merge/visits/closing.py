@@ -14,6 +14,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.align import Candidate, bitmap, marked
+from skerry.formats.align_messages import Sites
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import Copy, Fetched, Roster, Wanted
 from skerry.merge.chunks import Chunks
@@ -29,9 +30,9 @@ LONGEST_VISITS, MOST_TRIPLINGS = 25, 6
 KEEPING_SHARE = 0.5  # of the members that are there
 
 
-async def take_copy(context: Context, chunks: Chunks, candidate: Candidate) -> Payloads | None:
+async def take_copy(context: Context, chunks: Chunks, candidate: Candidate, spared: Sites = ()) -> Payloads | None:
     takers = [context.topology.cell_of(context.me)]
-    await chunks.obtain(candidate.digest, Purpose.SEAL, candidate.cells, takers, maker=candidate.maker)
+    await chunks.obtain(candidate.digest, Purpose.SEAL, candidate.cells, takers, maker=candidate.maker, spared=spared)
     return ()
 
 
@@ -158,7 +159,9 @@ class Closing:
 
     async def _keep(self, candidate: Candidate) -> None:
         context, cells = self._setting.context, self._setting.context.topology.cells
-        await take_copy(context, self._writer.chunks, candidate)
+        roster = self._visit.roster
+        spared = tuple(site for site in context.members if site not in roster.line or site in roster.slow)
+        await take_copy(context, self._writer.chunks, candidate, spared)
         self._candidate, seat = candidate, context.topology.seat_of(context.me)
         seats = itertools.zip_longest(*(rotated(cell, seat) for cell in cells if cell != context.members))
         others = [site for each in seats for site in each if site is not None]  # its counterparts first
