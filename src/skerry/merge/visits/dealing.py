@@ -41,6 +41,12 @@ def deal(
     room = {site: all_bytes * each / sum(means.values()) for site, each in means.items()}
     for share, (owner, *_) in zip(shares, seats, strict=True):
         room[owner] = room.get(owner, 0) - all_bytes * share
+    excess = (
+        min(-room[owner], len(takers) * plan.change_bytes * share)
+        for share, (owner, *_) in zip(shares, seats, strict=True)
+    )
+    used = min(1.0, sum(max(0.0, each) for each in excess) / (sum(max(0.0, each) for each in room.values()) or 1))
+    room = {site: each * used if each > 0 else each for site, each in room.items()}  # or the last would stay idle
     relays: list[dict[int, int]] = [{} for _ in seats]
     for lot in sorted(range(len(seats)), key=lambda lot: room[seats[lot][0]]):
         owner, others = seats[lot][0], [site for site in takers if site not in seats[lot]]
@@ -80,15 +86,18 @@ def _copies_bytes(plan: VisitPlan, takers: int) -> float:
 
 
 def _relays(owner: int, copy_bytes: float, room: dict[int, float], takers: Collection[int]) -> Counter[int]:
-    """How many copies each relay passes on. Each copy goes to whoever has the most room, which is changed."""
+    """How many copies each relay passes on. Each copy is taken from the `room` of its relay, which is changed.
+
+    A relay costs the owner a copy, and can start only once it has its own. So each gets all that it has room for
+    before the next gets any.
+    """
     copies, others = Counter[int](), [site for site in takers if site in room]
     while others and copies.total() + len(copies) < len(takers):
-        is_full = len(copies) >= math.isqrt(len(takers))  # each relay costs the owner a copy
-        is_full |= copies.total() + len(copies) + 2 > len(takers)
-        if is_full and not copies:
-            break
-        relay = max(copies if is_full else others, key=room.__getitem__)
-        if room[relay] - copy_bytes <= room[owner]:
+        relay = max(copies, key=room.__getitem__, default=None)
+        may_add = len(copies) < math.isqrt(len(takers)) and copies.total() + len(copies) + 2 <= len(takers)
+        if may_add and (relay is None or room[relay] < copy_bytes / 2):
+            relay = max(others, key=room.__getitem__)
+        if relay is None or room[relay] - copy_bytes <= room[owner]:
             break
         copies[relay] += 1
         room[relay] -= copy_bytes

@@ -89,7 +89,7 @@ class Duty:
 
     async def _update(self) -> Payloads | None:
         """None if the site's copy of the cell's views stays old."""
-        views, request = self._setting.views, self._request(Wanted.UPDATES, [self._lot], is_urgent=True)
+        views, request = self._setting.views, self._request(Wanted.UPDATES, [self._lot])
         if self.is_owner:
             self._caught_up()
         has_change = all(await asyncio.gather(*map(self._copy_best, self.parts)))

@@ -28,7 +28,8 @@ RETIRING = 0.2  # and either gives its seat to a member, by the same measure
 LEAST_LEFT = 0.05  # of a site's bytes, so that sites can be compared even if all are short
 OTHER_REGION = 0.3  # a member of another region is preferred, unless its bytes would last for less than this share
 POORER = 0.85  # a cell that can afford less than this share of the visiting cell's visits hands on its extra seats
-HEAVIER = 1.3  # than the largest part: a lot may be, so that small parts need no owners of their own
+HEAVIER = 0.3  # than the largest part: a lot may be, so that small parts need no owners of their own
+SMALL_BYTES = 16_000  # but by no more of a gradient than this, since a visit takes as long as its heaviest lot
 EARLY_LAPS = 2  # in which views are still cheap to fetch, so any cell hands on its extra seats
 MISSED_CALLS = 3  # in a row, by which a site loses its seats
 
@@ -59,7 +60,8 @@ class Dealer:
                 min(lots, key=load).append(part)
             return [tuple(sorted(lot)) for lot in lots]
 
-        limit = (HEAVIER if len(sizes) <= most else 1) * max(map(load, packed(most)))
+        limit = float(max(map(load, packed(most))))
+        limit += min(HEAVIER * limit, SMALL_BYTES * sum(sizes) / self.plan.gradient_bytes) * (len(sizes) <= most)
         counts = range(min(most, max(1, int(sum(sizes) / limit))), most + 1)
         return next(lots for lots in map(packed, counts) if max(map(load, lots)) <= limit)
 
