@@ -123,6 +123,7 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--parameters", default=5_000_000, help="The link is scaled with them, so that a model takes 800 s.")
 @click.option("--layer-width", default=0, help="Of square layers, of which only a core is averaged. 0 is one matrix.")
 @click.option("--budget", default=5.0, help="In models.")
+@click.option("--hubs", default=0, help="Sites that are unmetered, and have 25 times the link.")
 @click.option("--offline", type=parse_share, default="15%")
 @click.option("--spell", type=parse_duration, default="5min", help="The mean.")
 @click.option("--lead", type=parse_duration, default="1h", help="How long before the cutoff the churn begins.")
@@ -143,7 +144,7 @@ def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed:
     """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
     setting = Setting(sites, given["cell_size"], parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
     setting = replace(setting, passes=given["passes"], turns="whole" if given["whole"] else "sketch")
-    setting = replace(setting, layer_width=given["layer_width"], budget_models=given["budget"])
+    setting = replace(setting, layer_width=given["layer_width"], budget_models=given["budget"], hubs=given["hubs"])
     if given["told"]:
         setting = replace(setting, offline=given["offline"], outage_s=given["spell"])
     plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()

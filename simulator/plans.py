@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from skerry.fleet.cells import CELL_SIZE, Topology
 from skerry.fleet.config import Precision, Turns
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.plan import Plan, SitePlan
+from skerry.formats.plan import UNMETERED_BYTES, Plan, SitePlan
 from skerry.formats.structure import Cut, Feed, Structure
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
@@ -51,6 +51,7 @@ class Setting:
     layer_width: int = 0  # of square layers, which have a core and so a small average. 0 gives one matrix
     poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
     shift_cells: int = Split.shift_cells
+    hubs: int = 0  # the last so many are unmetered, and have 25 times the link
 
     def plan(self) -> Plan:
         seating = mock.patch.object(VisitCosts, "is_standing", self.is_standing)
@@ -82,6 +83,7 @@ class Setting:
             for index in range(self.sites)
         )
         sites = (*map(_poor, sites[: self.poor_sites]), *sites[self.poor_sites :])
+        sites = (*sites[: self.sites - self.hubs], *map(_unmetered, sites[self.sites - self.hubs :]))
         return plan_for(
             PlanRequest(
                 name="simulated",
@@ -109,6 +111,10 @@ class Setting:
 
 def _poor(site: SitePlan) -> SitePlan:
     return SitePlan(site.name, site.region, site.budget_bytes * 2 // 5, site.up_bytes_s / 4, site.down_bytes_s / 4)
+
+
+def _unmetered(site: SitePlan) -> SitePlan:
+    return SitePlan(site.name, site.region, UNMETERED_BYTES, 25 * site.up_bytes_s, 25 * site.down_bytes_s)
 
 
 def with_seating(setting: Setting, seed: int) -> Setting:

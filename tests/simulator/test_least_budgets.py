@@ -58,14 +58,14 @@ def drawn_plan(seed):
         return setting._planned()
 
 
-def billed_shares(plan):
+def billed_shares(plan, parts=None):
     received = Counter()
 
     def counted(link, now_s, left_s, size_bytes, *, bulk, receive=Link.receive):
         received[id(link)] += size_bytes * (plan.link.billing == "both")
         return receive(link, now_s, left_s, size_bytes, bulk=bulk)
 
-    with mock.patch.object(Link, "receive", counted), simulate(plan, seed=1) as fleet:
+    with mock.patch.object(Link, "receive", counted), simulate(plan, seed=1, parts=parts) as fleet:
         fleet.network.whole_gossip = True
         fleet.run_for(10)
         assert contributors(fleet) == set(range(len(plan.sites)))
@@ -79,3 +79,9 @@ def billed_shares(plan):
 @pytest.mark.parametrize("seed", [49, 66, 1, 53])
 def test_every_site_finishes_within_its_bill(seed):
     assert max(billed_shares(drawn_plan(seed))) <= 1
+
+
+def test_a_standing_owner_stays_within_its_bill_although_it_gets_more_than_it_sends():
+    setting = Setting(12, 4, 4_000_000, 24, rate_bytes_s=1e6, duration_s=24 * HOUR_S, steps=4, passes=None, coarse=True)
+    plan = dataclasses.replace(setting, billing="both", turns="whole", is_standing=True).plan()
+    assert 0.8 < max(billed_shares(plan, parts=2)) <= 1

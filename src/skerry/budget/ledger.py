@@ -16,7 +16,7 @@ import math
 from collections import Counter
 
 from skerry.budget.meter import EARLIER_PURPOSES, Purpose
-from skerry.formats.plan import BudgetPlan
+from skerry.formats.plan import BudgetPlan, is_unmetered
 
 STRANGERS_SHARE = 0.01
 UPKEEP_SHARE = 0.06  # of aligning's bytes, which can shrink, may pay for upkeep before gossip loses its last rounds
@@ -24,6 +24,7 @@ SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
 FORFEIT_SHARE = 0.2  # of what is left for a stage of the merge: the most that one restart in it may forfeit
 RESULT_SHARE = 0.25  # of the commit's bytes: over one download of the average, which a finished site keeps for `fetch`
 _PULLED = Purpose.STORE, Purpose.SUM, Purpose.SPREAD, Purpose.SEAL
+_VISITING = Purpose.PASSES, Purpose.HANDOVER
 _RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, *EARLIER_PURPOSES, Purpose.OBSERVER, Purpose.STRANGERS}
 
 
@@ -58,7 +59,7 @@ class Ledger:
         self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
         self._bills_both, self._visits = bills_both, visits
-        self._received_bytes = self._surcharge_bytes = 0  # see `receive`
+        self._received, self._surcharges = Counter[bool](), Counter[bool]()  # by whether in passes: see `receive`
         self.this_incarnation: Counter[Purpose] = Counter()
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
@@ -87,23 +88,25 @@ class Ledger:
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
         self.this_incarnation[purpose] += amount
-        if self._surcharge_bytes:
+        if self._surcharges[purpose in _VISITING]:
             self.receive(0, purpose)
 
     def receive(self, amount: int, purpose: Purpose) -> bool:
         """Count pieces that are to be pulled, or take back those that never came. False if the bill has no room.
 
         Where both ways are billed, the budget is half of the bill, since the plan has a site send as much as it gets.
-        After a restart it may get the same pieces again. So half of what it gets beyond what it sends is charged.
+        After a restart it may get the same pieces again, and an owner in whole passes always gets more than it sends.
+        So half of what those get beyond what they send is charged.
         """
-        if not self._bills_both or purpose not in _PULLED:
+        purposes = _VISITING if (is_visiting := purpose in _VISITING) else _PULLED
+        if not self._bills_both or purpose not in purposes:
             return True
-        unmatched_bytes = self._received_bytes + amount - sum(self.this_incarnation[each] for each in _PULLED)
-        more_bytes = self.is_inherited * max(0, unmatched_bytes // 2) - self._surcharge_bytes
-        if amount > 0 and more_bytes > max(0, self.bulk_room):
+        unmatched_bytes = self._received[is_visiting] + amount - sum(self.this_incarnation[each] for each in purposes)
+        more_bytes = (is_visiting or self.is_inherited) * max(0, unmatched_bytes // 2) - self._surcharges[is_visiting]
+        if amount > 0 and more_bytes > max(0, self.bulk_room) and not is_visiting:  # those have come already
             return False
-        self._received_bytes += amount
-        self._surcharge_bytes += more_bytes
+        self._received[is_visiting] += amount
+        self._surcharges[is_visiting] += more_bytes
         self.spent += more_bytes
         return True
 
@@ -170,7 +173,8 @@ class Ledger:
 
     def covers(self, amount: int, *, bulk: bool) -> bool:
         """Whether a later incarnation would count these bytes, were the site to crash right after sending them."""
-        return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
+        mark = self.witnessed if bulk else max(self.reserved, self.witnessed)
+        return self.spent + amount <= mark or is_unmetered(self._control_limit)
 
     @property
     def has_outrun_its_marks(self) -> bool:

@@ -16,8 +16,9 @@ from urllib.parse import urlsplit
 from pydantic import Field, ValidationError
 
 from skerry.errors import BadInput
-from skerry.fleet.schema import BudgetAmount, Name, Rate, Table, from_text, read_text, validate
+from skerry.fleet.schema import Name, Rate, Table, from_text, parse_positive_budget, read_text, validate
 from skerry.fleet.units import Budget, format_address, list_names
+from skerry.formats.plan import UNMETERED_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -50,12 +51,16 @@ def parse_address(text: str) -> Address:
     return host, port
 
 
+def _parse_own_budget(text: str) -> Budget:
+    return Budget(UNMETERED_BYTES) if text.lower() == "unmetered" else parse_positive_budget(text)
+
+
 class Row(Table):
     name: Name
     address: Annotated[Address, from_text(parse_address)] | None = None
     region: str = ""
     data: str = ""
-    budget: BudgetAmount | None = None
+    budget: Annotated[Budget, from_text(_parse_own_budget)] | None = None
     up_bytes_s: Rate | None = Field(None, alias="up")
     down_bytes_s: Rate | None = Field(None, alias="down")
     terminal: str = ""

@@ -53,7 +53,7 @@ def parse_name(text: str) -> str:
     return name
 
 
-def _parse_budget(text: str) -> units.Budget:
+def parse_positive_budget(text: str) -> units.Budget:
     budget = units.parse_budget(text)
     if not budget.amount:
         raise ValueError("must be more than 0")
@@ -65,7 +65,7 @@ Bytes = Annotated[int, from_text(units.parse_bytes)]
 Rate = Annotated[float, Field(gt=0), from_text(units.parse_rate)]
 Duration = Annotated[float, from_text(units.parse_duration)]
 PositiveDuration = Annotated[float, Field(gt=0), from_text(units.parse_duration)]
-BudgetAmount = Annotated[units.Budget, from_text(_parse_budget)]
+BudgetAmount = Annotated[units.Budget, from_text(parse_positive_budget)]
 
 
 def read_text(path: Path) -> str:

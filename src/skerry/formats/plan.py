@@ -18,6 +18,7 @@ PLAN_VERSION = 3
 FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
 LEAST_OBSERVER_BYTES = 20_000  # for a few looks and a summary, which cost a poor site no less
+UNMETERED_BYTES = 10**15  # stands for the budget of a site that has no cap. No link could spend a part of it
 
 Withhold = Literal["blocks", "groups", "rows"]  # how the rows that steer and judge are kept apart
 Kind = Literal["classes", "flags", "quantities"]  # of a task's targets
@@ -34,6 +35,15 @@ class SitePlan(Struct, frozen=True):
     @property
     def billed_budget_bytes(self) -> int:
         return self.stated_budget_bytes or self.budget_bytes
+
+    @property
+    def is_unmetered(self) -> bool:
+        return is_unmetered(self.budget_bytes)
+
+
+def is_unmetered(budget_bytes: int) -> bool:
+    """Also of what billing and earlier runs have left of a budget."""
+    return budget_bytes > UNMETERED_BYTES // 4
 
 
 class LinkPlan(Struct, frozen=True):

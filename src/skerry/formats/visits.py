@@ -36,6 +36,7 @@ class VisitPlan(Struct, frozen=True):
     absence_s: float | UnsetType = UNSET  # for which the average waits for a silent site, if longer than the grace
     standby_bytes: int | UnsetType = UNSET  # of the total that a standby is sent. Unset, each visit's members own
     shift_cells: int | UnsetType = UNSET  # the fewest that rotate at a time. Unset, all do
+    hub_share: float | UnsetType = UNSET  # of the changes, that unmetered sites should send to the members
 
     @property
     def is_standing(self) -> bool:

@@ -17,6 +17,7 @@ from skerry.formats.visits import last_cells
 from skerry.formats.whole import WholeSettings
 from skerry.merge.align.course import LEAST_TURN_PASSES
 from skerry.merge.visits.course import MOST_SHARE
+from skerry.merge.visits.dealing import hub_copies
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
@@ -98,9 +99,10 @@ class AlignCosts:
         """What the mean site sends without faults."""
         sums = schedule.sums
         if visits := schedule.visits:
+            pass_bytes = self.visit(visits.settings).paid_bytes(visits.hub_share or 0)
             return {
-                Purpose.PASSES: visits.laps * self.visit(visits.settings).pass_bytes,
-                Purpose.HANDOVER: visits.laps * (visits.visit_bytes - self.visit(visits.settings).pass_bytes),
+                Purpose.PASSES: visits.laps * pass_bytes,
+                Purpose.HANDOVER: visits.laps * (visits.visit_bytes - pass_bytes),
                 Purpose.SEAL: self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes // self.costs.members,
             }
         return {
@@ -185,8 +187,9 @@ def _schedule_visits(
 
     usual = WholeSettings().block_values  # the nearest to it wins a tie
     given = allowance_bytes - kept_bytes, request.offline, request.outage_s
+    hubs = tuple(hub_copies(request.sites).values()) if request.billing == "sent" else ()
     values = sorted(BLOCK_VALUES, key=lambda each: abs(each - usual))
-    cuts = (VisitCosts(align.layout, costs, WholeSettings(each), *given) for each in values)
+    cuts = (VisitCosts(align.layout, costs, WholeSettings(each), *given, hubs) for each in values)
     shared = (each for each in cuts if each.owners >= FEWEST_OWNERS or each.cut.block_values <= usual)
     enough = [each for each in shared if laps_of(each) >= min(LEAST_VISITS, request.most_passes or LEAST_VISITS)]
     if not enough or costs.cells < 2:

@@ -96,9 +96,10 @@ def forecast(plan: Plan) -> Forecast:
 
 def fleets_bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[float, float]:
     """As forecast, and if every site sent all that it may. The fleet receives as much as it sends."""
-    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in plan.sites)
+    metered = [site for site in plan.sites if not site.is_unmetered]
+    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in metered)
     per_byte = price.per_byte * (2 if billing == "both" else 1)
-    return per_byte * expected.sent_bytes * len(plan.sites), per_byte * most_bytes
+    return per_byte * expected.sent_bytes * len(metered), per_byte * most_bytes
 
 
 def billed_budget_bytes(plan: Plan) -> int:

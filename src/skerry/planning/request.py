@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
 
+from skerry.errors import BadInput
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Fleet, Precision, Turns
 from skerry.formats.gossip import Method
@@ -86,7 +87,10 @@ class PlanRequest:
 
     @cached_property
     def usual_budget_bytes(self) -> int:
-        return sorted(site.budget_bytes for site in self.sites)[int(POOR_SHARE * len(self.sites))]
+        metered = sorted(site.budget_bytes for site in self.sites if not site.is_unmetered)
+        if not metered:
+            raise BadInput("every site is unmetered, so nothing sizes the plan. Leave one budget empty in the roster")
+        return metered[int(POOR_SHARE * len(metered))]
 
     @property
     def gossip_share(self) -> float:

@@ -11,6 +11,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import LINK_SHARE, VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.merge.visits import shifts
+from skerry.merge.visits.dealing import MOST_HUBS
 from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
 from skerry.whole.cutting import block_shapes, runs
@@ -54,6 +55,7 @@ class VisitCosts:
     allowance_bytes: float = 0.0  # of a site, for all passes
     offline: float = 0.0  # the share of the time
     outage_s: float | None = None
+    hubs: tuple[float, ...] = ()  # the changes that each unmetered site can send in a visit
 
     @cached_property
     def _tensors(self) -> list[TensorSpec]:
@@ -90,11 +92,22 @@ class VisitCosts:
         largest = max(map(sum, runs(map(math.prod, self._matrices), self.cut)), default=self._values)
         return max(1, min(self.costs.columns, round(self._values / largest)))
 
+    @cached_property
+    def hub_share(self) -> float:
+        """Of the changes. A hub serves whole lots."""
+        lots = (int(each * self.owners / self.costs.members) for each in sorted(self.hubs)[-MOST_HUBS:])
+        return min(1.0, sum(lots) / self.owners)
+
     @property
     def pass_bytes(self) -> int:
-        """What the changes and the gradients of one visit cost the mean member."""
-        calls = CALLS_A_MEMBER + 2 * self.owners
-        return self._billed(self.payload_bytes.change + self.payload_bytes.gradient) + calls * self.costs.call_bytes
+        return self.paid_bytes(self.hub_share)
+
+    def paid_bytes(self, hub_share: float) -> int:
+        """What the changes and the gradients of one visit cost the mean member. An owner sends a hub one copy."""
+        (change, gradient, *_), costs = self.payload_bytes, self.costs
+        sent_bytes = self._billed(gradient + change * (1 - hub_share + hub_share / costs.members))
+        calls_bytes = (CALLS_A_MEMBER + 2 * self.owners) * costs.call_bytes
+        return sent_bytes + costs.download_bytes(hub_share * change) + calls_bytes
 
     @cached_property
     def is_standing(self) -> bool:
@@ -106,12 +119,14 @@ class VisitCosts:
     @property
     def handover_bytes(self) -> int:
         """The mean member's part in what keeps the states."""
-        return self._for_a_member(self._standing_bytes if self.is_standing else self._visiting_bytes)
+        if not self.is_standing:
+            return self._for_a_member(self._visiting_bytes)
+        return self._for_a_member(self._standing_bytes * max(0.0, 1 - len(self.hubs) / self.owners))  # hubs own first
 
     @property
     def floor_s(self) -> float:
         """A member fetches its change, and only then sends its gradient."""
-        return self.pass_bytes / self.costs.rate_bytes_s + 3 * self.costs.round_trip_s
+        return self.paid_bytes(0) / self.costs.rate_bytes_s + 3 * self.costs.round_trip_s
 
     def duration_s(self, work_s: float) -> float:
         """Each transfer takes as long as its busiest link. Few owners need relays, and get many gradients each."""
@@ -151,6 +166,7 @@ class VisitCosts:
             absence_s=UNSET if request.grace_s else max(ABSENCE_SHARE * duration_s, outage_s),
             standby_bytes=total_bytes if self.is_standing else UNSET,
             shift_cells=shift_cells if shifts.suits(shift_cells, self.costs.cells, laps) else UNSET,
+            hub_share=self.hub_share or UNSET,
         )
 
     @property
@@ -165,7 +181,8 @@ class VisitCosts:
         dials_bytes = (
             2 * (costs.members + 4) * self.owners * costs.handshake_bytes
         )  # the caller and the next one dial too
-        owning_bytes = self._billed(total + (math.isqrt(costs.members) + 1) * change) + dials_bytes / 2
+        relays = max(1.0, min(math.isqrt(costs.members), costs.members / self.owners + 1) * (1 - self.hub_share))
+        owning_bytes = self._billed(total + (relays + 1) * change) + dials_bytes / 2
         term = max(1.0, SEATS_SHARE * self.allowance_bytes * self.owners / owning_bytes)  # in visits
         first_visits = min(1.0, costs.cells / term)
         joining_bytes = 2 * self._billed(state / term + first_visits * VIEW_CHANGES * change)

@@ -5,6 +5,7 @@
     caller     takes the roll call of a cell and of the owners, and sends the roster
     seating    says who owns each lot, and who stands by
     dealing    says who relays what
+    hubs       how an unmetered site relays for any cell
     course     says how far the visits have come
     shifts     says which cell has the next one
     absences   says who has missed them, and how long that is worth waiting for

@@ -15,13 +15,14 @@ from msgspec.structs import replace
 
 from skerry.cell.clock import RunClock
 from skerry.fleet.cells import majority, rotated
+from skerry.formats.align import marked
 from skerry.formats.align_messages import Sites
 from skerry.formats.visit_messages import Baton, Course, Fetch, Presence, RollCall, Roster, Wanted
 from skerry.formats.visits import LINK_SHARE, cell_of
 from skerry.merge.visits import absences, shifts
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
-from skerry.merge.visits.dealing import best_view, unusable_bytes
+from skerry.merge.visits.dealing import best_view, hubs_to_call, unusable_bytes
 from skerry.merge.visits.seating import Dealer, with_missed_calls
 from skerry.merge.visits.setting import Setting
 from skerry.net.transport import Unreachable
@@ -87,10 +88,13 @@ async def call(
 
 
 async def _call_owners(setting: Setting, tasks: Background, baton: Baton) -> dict[int, Presence]:
-    """Those of other cells. If both sites of a lot have just left, one is given some time to come back."""
+    """Those of other cells, and hubs. If both sites of a lot have just left, one is given some time to come back."""
     context, missed, began = setting.context, dict(baton.missed_calls), now()
     seats = [[site for site in owners if site not in context.members] for owners in baton.seats]
-    if baton.course.closings or not any(seats):
+    hubs = (
+        hubs_to_call(context.plan.sites, context.members, marked(baton.course.away)) if setting.plan.hub_share else []
+    )
+    if baton.course.closings or not (any(seats) or hubs):
         return {}
     away_s, request = AWAY_VISITS * baton.course.visit_s, RollCall(baton.number)
     asking = {
@@ -98,6 +102,8 @@ async def _call_owners(setting: Setting, tasks: Background, baton: Baton) -> dic
         for site in sorted({site for owners in seats for site in owners})
     }
     weights = {task: 0.01 if site in missed else 1 for site, task in asking.items()}
+    asking |= {site: tasks.spawn(_insist(setting, site, request, Presence, 0)) for site in hubs if site not in asking}
+    weights = dict.fromkeys(asking.values(), 0.01) | weights
     await setting.calls.most(weights, MOST_OWNERS, may_hurry=False)
     for owners in baton.seats:
         if not any(site in context.members or asking[site].done() for site in owners) and {*owners} - {*missed}:
@@ -156,10 +162,11 @@ async def _roster(
     line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
     spares = {site: each.spare_bytes for site, each in carriers.items() if readings}
-    costs = [each.lap_bytes for each in carriers.values() if each.lap_bytes]
+    paying = [site for site in carriers if not context.plan.sites[site].is_unmetered] or list(carriers)
+    costs = [carriers[site].lap_bytes for site in paying if carriers[site].lap_bytes]
     unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - rules.CAUTION * plan.visit_bytes)
-    usable = [each - unusable for each in spares.values()]
-    course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
+    usable = [each - unusable for site, each in spares.items() if site in paying]
+    course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(paying) else ())
     declining = (site for site, each in able.items() if each.can_write)  # its trainer works, and will give no gradient
     failing = {site for site, each in able.items() if each.has_failed}  # so it missed the last visit, but may try again
     lagging = [site for site in readings if able[site].has_lagged and setting.holding.stakes.has_own_classes([site])]
@@ -180,7 +187,8 @@ async def _roster(
     seated, lots = with_missed_calls(replace(baton, course=course), fit), []
     if laps >= 1 and senders:
         dealer = Dealer(shifts.sized(plan, baton), context.plan.sites, context.topology, setting.sizes)
-        lots = dealer.lots(seated, cell, fit, rotated(senders, baton.number), unfit={*present, *owners} - {*fit})
+        sound = {site for site, each in {**owners, **present}.items() if not each.is_slow and site not in slow}
+        lots = dealer.lots(seated, cell, fit, rotated(senders, baton.number), {*present, *owners} - {*fit}, sound)
     if not lots:
         course = rules.skipped(course, cell, course.trouble)
     if rules.is_over(plan, course):

@@ -8,7 +8,7 @@ if it does not answer as promptly as others do. A wrong guess costs some bytes, 
 import asyncio
 import math
 from collections import Counter, deque
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import filterfalse
@@ -20,6 +20,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer, Wanted
+from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces import resume
 from skerry.merge.visits.course import LATE
 from skerry.merge.visits.gauge import Gauge
@@ -46,7 +47,7 @@ class Calls:
         self._greeting: dict[int, tuple[float, asyncio.Task[None]]] = {}
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
-        self._visit_s, self._leisure = 0.0, 1.0
+        self._visit_s, self._leisure, self._is_closing = 0.0, 1.0, False
         self._offline_s = 0.0  # in all
         self.gauge = Gauge()
         self._asking = Counter[int]()
@@ -56,6 +57,7 @@ class Calls:
     def begin(self, course: Course) -> None:
         """A visit. When time is short, a pass is worth more than its last few members."""
         self._visit_s, self._leisure = course.visit_s, HURRIED_SHARE if course.trouble == LATE else 1.0
+        self._is_closing = bool(course.closings)
 
     @property
     def purpose(self) -> Purpose:
@@ -174,6 +176,7 @@ class Calls:
             finally:
                 if answer is None:
                     begun |= resume.complete(resume.read_cut(bytes(arrived)), begun)
+                self._count(peer, (answer.pieces or {}).values() if answer else [bytes(arrived)])
             if answer is None:
                 failures += not arrived and await self._online_since(now()) < asked_at
             elif not answer.is_coming:
@@ -183,6 +186,12 @@ class Calls:
                 return replace(answer, pieces=answer.pieces and resume.complete(answer.pieces, begun)).payloads
         self._gone_at[peer] = now()
         return None
+
+    def _count(self, peer: int, payloads: Iterable[bytes]) -> None:
+        """For a bill of both directions. What the result's writer fetches, it makes up for by sending the result."""
+        if peer != self._context.me and not self._is_closing:
+            size_bytes = billed_bytes(self._context.plan, sum(map(len, payloads)))
+            self._context.account.receive(round(size_bytes), Purpose.PASSES)
 
     def _is_gone(self, peer: int) -> bool:
         lately = now() - GONE_PATIENCES * self._link.patience_s

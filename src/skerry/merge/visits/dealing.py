@@ -6,11 +6,12 @@ together, a poor site sends only short gradients, and one that was away makes up
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from statistics import median
 
 from skerry.fleet.cells import rotated
 from skerry.formats.align_messages import Sites
+from skerry.formats.plan import SitePlan
 from skerry.formats.visits import CHANGES_KEPT, Lineage, VisitPlan
 
 SOURCES = 2
@@ -19,6 +20,34 @@ TOLERANCE = 0.25  # of the mean load. An owner with no more than this above its 
 ACK_SHARE, PACKETS = 0.03, 1.15
 CALLS_BYTES, OTHER_CALLS = 1000, 3  # a member's calls for one lot, and what its others cost against those
 STATE_MARGIN = 1.25  # the last states are the most precise, and an owner must be able to pass its own on
+HUB_LOAD = 1.5  # a hub may send for so many times as long as a member needs to fetch its change
+MOST_HUBS = 8  # that are called for one visit
+
+
+def hub_copies(sites: Sequence[SitePlan]) -> dict[int, float]:
+    """How many whole changes each unmetered site can send in a visit."""
+    usual_bytes_s = median([site.down_bytes_s for site in sites if not site.is_unmetered] or [math.inf])
+    return {place: HUB_LOAD * site.up_bytes_s / usual_bytes_s for place, site in enumerate(sites) if site.is_unmetered}
+
+
+def hubs_to_call(sites: Sequence[SitePlan], members: Sequence[int], away: Container[int]) -> list[int]:
+    """Enough to serve the cell twice over, with its own. Each cell keeps to its hubs, and so to its connections."""
+    copies, chosen = hub_copies(sites), list[int]()
+    order = sorted(rotated([*copies], members[0]), key=lambda site: (site in away, site not in members, -copies[site]))
+    for site in order[:MOST_HUBS]:
+        if sum(copies[each] for each in chosen) < 2 * len(members):
+            chosen.append(site)
+    return [site for site in chosen if site not in members]
+
+
+def served(shares: Sequence[float], seats: Sequence[Sites], hubs: Mapping[int, float], takers: int) -> dict[int, int]:
+    """The hub of each lot that gets one. `hubs` has the copies that each can send. An owner may be its own."""
+    room, found = dict(hubs), dict[int, int]()
+    for lot in sorted(range(len(shares)), key=lambda lot: (seats[lot][0] not in hubs, -shares[lot])):
+        if able := [hub for hub in room if room[hub] >= takers * shares[lot]]:
+            found[lot] = seats[lot][0] if seats[lot][0] in able else max(able, key=room.__getitem__)
+            room[found[lot]] -= takers * shares[lot]
+    return found
 
 
 def means(plan: VisitPlan, spares: Mapping[int, float], laps: float) -> dict[int, float]:
@@ -38,7 +67,7 @@ def deal(
     """Whom each taker asks for each lot's update, if not the owner. `means` has the owners and those that may relay."""
     passing_bytes = plan.total_bytes + plan.change_bytes if plan.is_standing else plan.state_bytes
     all_bytes = passing_bytes + len(takers) * (plan.change_bytes + ACK_SHARE * plan.gradient_bytes)
-    room = {site: all_bytes * each / sum(means.values()) for site, each in means.items()}
+    room = {site: all_bytes * sum(shares) * each / sum(means.values()) for site, each in means.items()}
     for share, (owner, *_) in zip(shares, seats, strict=True):
         room[owner] = room.get(owner, 0) - all_bytes * share
     excess = (

@@ -20,7 +20,7 @@ from skerry.formats.plan import SitePlan
 from skerry.formats.visit_messages import Baton, Course, Lot
 from skerry.formats.visits import VisitPlan
 from skerry.merge.visits.course import visits_left
-from skerry.merge.visits.dealing import deal, means, owed_bytes, owning_bytes, sending_bytes
+from skerry.merge.visits.dealing import deal, hub_copies, means, owed_bytes, owning_bytes, sending_bytes, served
 from skerry.merge.visits.states import newest_holder
 
 SWAPPING = 0.7  # an owner trades places once its bytes would last for less than this share of its standby's time
@@ -66,9 +66,13 @@ class Dealer:
         return next(lots for lots in map(packed, counts) if max(map(load, lots)) <= limit)
 
     def lots(
-        self, baton: Baton, cell: int, spares: Mapping[int, float], senders: Sequence[int], unfit: Container[int] = ()
-    ) -> list[Lot]:
-        """None, unless each has an owner. `spares` has the members and seated sites that may own and relay."""
+        self, baton: Baton, cell: int, spares: Mapping[int, float], senders: Sequence[int],
+        unfit: Container[int] = (), sound: Container[int] = (),
+    ) -> list[Lot]:  # fmt: skip
+        """None, unless each has an owner.
+
+        `spares` has the members and seated sites that may own and relay, and `sound` all whose links are as planned.
+        """
         plan, course, cell_of, cells = self.plan, baton.course, self.topology.cell_of, len(self.topology.cells)
         rates = {site: self.sites[site].up_bytes_s for site in spares}
         laps, usual_bytes_s = min(fmean(course.affords), visits_left(plan, course) / cells), median(rates.values())
@@ -85,7 +89,14 @@ class Dealer:
         # An owner of another cell pays for every visit, and a member for one in a lap.
         paying = {site: each for site, each in free.items() if cell_of(site) == cell}
         paying = {owner: free[owner] / cells for owner, *_ in seats if owner in free} | paying
-        return list(map(Lot, self.parts, seats, deal(plan, shares, seats, paying, senders)))
+        hubs = {site: each for site, each in hub_copies(self.sites).items() if site in sound and plan.hub_share}
+        hub_of = served(shares, seats, hubs, len(senders))
+        rest = [lot for lot in range(len(seats)) if lot not in hub_of]
+        dealt = deal(plan, [shares[lot] for lot in rest], [seats[lot] for lot in rest], paying, senders)
+        relays = dict(zip(rest, dealt, strict=True))
+        for lot, hub in hub_of.items():
+            relays[lot] = {site: hub for site in senders if hub != seats[lot][0] and site not in (hub, *seats[lot])}
+        return [Lot(parts, seats[lot], relays[lot]) for lot, parts in enumerate(self.parts)]
 
     def _before(self, baton: Baton) -> list[Sites]:
         """The seats of the last visit, with the site that made the step first."""
@@ -170,7 +181,7 @@ class _Seating:
         lasting = self.left[site] / held[site] / (self.left[member] / (held[member] + share))
         if cell == self._cell_of(partner) or lasting < RETIRING / 2:
             return True
-        if cell != self.cell and seated[self.cell] >= fair:
+        if self.dealer.sites[site].is_unmetered or (cell != self.cell and seated[self.cell] >= fair):
             return False
         is_poorer = self.course.tries < EARLY_LAPS * len(seated) or affords[cell] < POORER * affords[self.cell]
         is_crowded = cell != self.cell and is_poorer and seated[cell] - share >= seated[self.cell] + share / 2

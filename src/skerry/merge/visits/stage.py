@@ -47,6 +47,7 @@ from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing, Writer, take_copy
 from skerry.merge.visits.hold import Hold
+from skerry.merge.visits.hubs import Hub
 from skerry.merge.visits.owners import Owners
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.setting import Setting
@@ -109,6 +110,7 @@ class Visits:
         self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
         self._closing: Closing | None = None
+        self._hub: Hub | None = None
         self._is_closing = False  # and it has not yet failed
         self._visit_tasks = Background(self._tasks)
         self._passing: asyncio.Task[Payloads | None] | None = None
@@ -343,6 +345,9 @@ class Visits:
         self.ring.hear(baton)
         self._calls.begin(baton.course)
         self._owners.begin(roster)
+        if self._hub:
+            self._hub.stop()
+        self._hub = None if context.me in roster.senders else Hub(self._setting, roster, self._tasks)
         self._changed.fire()
         if context.me not in roster.line:
             return
@@ -441,6 +446,8 @@ class Visits:
         duty = self._owners.duties(request.number, request.caller).get(next(iter(request.which), -1))
         if duty and request.wanted in (Wanted.UPDATES, Wanted.STEPPING):
             return await duty.answer(request)
+        if self._hub and self._hub.serves(request):
+            return await self._hub.answer(request)
         visit = self._visit
         if request.wanted is Wanted.PASSED and self.ring.baton.number > request.number:
             return Fetched.of(())
