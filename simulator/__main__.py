@@ -16,6 +16,7 @@ from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
 from skerry.fleet.cells import CELL_SIZE
 from skerry.fleet.units import parse_duration, parse_rate, parse_share
+from skerry.planning.forecast import forecast
 
 
 def _parse_seeds(text: str) -> range:
@@ -127,6 +128,7 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--offline", type=parse_share, default="15%")
 @click.option("--spell", type=parse_duration, default="5min", help="The mean.")
 @click.option("--lead", type=parse_duration, default="1h", help="How long before the cutoff the churn begins.")
+@click.option("--calm-average", is_flag=True, help="Begin the churn after the average, which is quicker to simulate.")
 @click.option("--kind", type=click.Choice(["link", "pause", "power"]), default="link")
 @click.option("--away", type=parse_duration, nargs=2, help="When after the cutoff a third leaves, and for how long.")
 @click.option("--region", type=parse_duration, nargs=2, help="The same, for one region of four.")
@@ -148,7 +150,7 @@ def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed:
     if given["told"]:
         setting = replace(setting, offline=given["offline"], outage_s=given["spell"])
     plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()
-    from_s = plan.cutoff_s - given["lead"]
+    from_s = plan.cutoff_s + (2 * forecast(plan).commit_window_s if given["calm_average"] else -given["lead"])
     sky = weather.Weather(given["spell"], given["offline"], given["kind"], from_s, given["away"], given["slow"])
     sky = replace(sky, region_s=given["region"], dead_share=given["dead"])
     broken = weather.measure(plan, sky, seed, click.echo, given["parts"], given["trace"])

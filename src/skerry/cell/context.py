@@ -85,11 +85,16 @@ class Context:
 
     @property
     def repair_s(self) -> float:
-        """For how long the average leaves a silent site's work undone, if the bytes to redo it would buy passes."""
+        """For how long the average leaves a silent site's work undone, if the bytes to redo it would buy passes.
+
+        That is at most the time of the passes that one contribution would buy, so a small average does not wait.
+        """
         visits = self.plan.align and self.plan.align.visits
         if not visits or self.peers.standing.has_order:
             return 0.0
-        return min(visits.absence_s or 0, max(2 * self.grace_s, ABSENCES * self.health.longest_absence_s))
+        worth_s = visits.duration_s * self.plan.merge.contribution_bytes / (visits.laps * visits.visit_bytes)
+        most_s = min(visits.absence_s or 0, worth_s) * (worth_s > self.plan.merge.grace_s)
+        return min(most_s, max(2 * self.grace_s, ABSENCES * self.health.longest_absence_s))
 
     def defers_repairs(self) -> bool:
         """Whether to give absent members time to return, before redoing their work. That only saves bytes."""
