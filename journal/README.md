@@ -98,6 +98,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Replaced |
 | [standing-owners](standing-owners.md) | Each lot of whole passes has a standing owner and a standby, so outages lose no steps | Current |
+| [hubs](hubs.md) | Unmetered sites pass on the changes of whole passes, which halves the others' cost | Current |
 | [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
 | [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |
 | [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |

@@ -5,6 +5,7 @@ import pytest
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.fleet.roster import read_roster
+from skerry.formats.plan import is_unmetered
 
 
 def names(tmp_path, header, cells):
@@ -82,3 +83,13 @@ def test_sites_on_one_terminal_share_its_rates_even_in_a_sample(tmp_path):
 def test_a_terminal_with_two_rates_is_refused(tmp_path):
     with pytest.raises(BadInput, match=r's0.*s1 share the terminal "a", but differ in "up"'):
         on_terminals(tmp_path, "a,1 Mbit/s", "a,2 Mbit/s", ",", ",")
+
+
+def test_a_site_can_be_unmetered_but_not_the_run(tmp_path):
+    on_terminals(tmp_path, *[","] * 4)
+    names(tmp_path, "name,address,budget", ["Unmetered", "", "2 models", ""])
+    budgets = [site.budget.to_bytes(1000) for site in load_fleet(tmp_path).sites]
+    assert is_unmetered(budgets[0]) and budgets[1:] == [5000, 2000, 5000]
+    (path := tmp_path / "fleet.toml").write_text(path.read_text().replace("5 models", "unmetered"))
+    with pytest.raises(BadInput, match=r"run\.budget"):
+        load_fleet(tmp_path)

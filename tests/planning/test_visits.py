@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import UNMETERED_BYTES, SitePlan
 from skerry.planning.align import work_s
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
@@ -136,3 +137,22 @@ def test_auto_keeps_sketched_passes_for_a_frozen_backbone_and_for_batchnorm(name
 @pytest.mark.parametrize("parent", [None, "last-month"])
 def test_the_passes_are_told_of_a_parent(parent):
     assert plan_for(request(600, turns="auto", parent=parent)).align.visits.settings.pace.has_parent == bool(parent)
+
+
+def with_hubs(count, speed=25, **changes):
+    asked = northwake(128, turns="whole", **changes)
+    hubs = (
+        SitePlan(each.name, each.region, UNMETERED_BYTES, speed * 250_000, speed * 250_000)
+        for each in asked.sites[:count]
+    )
+    return plan_for(dataclasses.replace(asked, sites=(*hubs, *asked.sites[count:])))
+
+
+def test_one_unmetered_site_on_a_quick_link_nearly_doubles_the_visits_within_the_same_budgets():
+    plain, hubbed, slow, many = with_hubs(0), with_hubs(1), with_hubs(1, speed=1), with_hubs(120)
+    assert hubbed.align.visits.laps > 1.9 * plain.align.visits.laps > 1.9 * 0.95 * slow.align.visits.laps
+    assert many.align.visits.laps > hubbed.align.visits.laps
+    assert all(forecast(plan).sent_bytes < plain.sites[0].budget_bytes for plan in (hubbed, many))
+    assert not with_hubs(1, billing="both").align.visits.hub_share
+    with pytest.raises(BadInput, match="every site is unmetered"):
+        with_hubs(128)

@@ -1,13 +1,17 @@
 """Faults of a lot's owner and its standby. Every story also passes the checks of the promises."""
 
+import dataclasses
 from random import Random
 
 import pytest
 
 from simulator import healing, owner_faults
+from simulator.faults import Trouble
+from simulator.fleet import simulate
 from simulator.owner_faults import seats
-from simulator.plans import HOUR_S, planned_passes
+from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps, sealed_states
+from simulator.weather import Weather
 from skerry.budget.meter import Purpose
 from skerry.merge.visits.states import LOST_VISITS
 from tests.simulator.telling import DAY_S, SEATINGS, contributors, run_to, seat, story
@@ -159,3 +163,16 @@ def test_outages_around_the_cutoff_exclude_only_the_dead(spell_s):
 def test_faults_that_once_cost_steps(monkeypatch, seed, is_standing):
     seat(monkeypatch, healing, is_standing)
     assert not healing.run_seed(seed, whole=True)[0].broken
+
+
+def test_outages_in_a_large_average_cost_time_and_few_bytes():
+    def summing_bytes(share):
+        plan = Setting(16, 8, 50_000_000, rate_bytes_s=250e3, duration_s=3 * DAY_S, steps=4, passes=None, coarse=True)
+        with simulate(plan := dataclasses.replace(plan, turns="whole").plan(), 1) as fleet:
+            fleet.network.whole_gossip = True
+            Weather(60, share, from_s=plan.cutoff_s).begin(Trouble(fleet), Random(1))
+            run_to(fleet, "cutoff")
+            run_to(fleet, "averaged")
+            return sum(sent[Purpose.STORE] + sent[Purpose.SUM] for sent in fleet.network.sent_bytes)
+
+    assert summing_bytes(0.15) < 1.1 * summing_bytes(0)

@@ -219,7 +219,11 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
 
 
 def _uneven_notes(plan: Plan, expected: Forecast) -> Iterator[str]:
-    by_budget = sorted(plan.sites, key=lambda site: site.budget_bytes)
+    if unmetered := [site.name for site in plan.sites if site.is_unmetered]:
+        share = (plan.align and plan.align.visits and plan.align.visits.hub_share) or 0
+        work = f" They pass on {share:.0%} of the changes in whole passes." if share else ""
+        yield f"These are unmetered, and are not in the bytes or the bill above: {list_names(unmetered)}.{work}"
+    by_budget = sorted((site for site in plan.sites if not site.is_unmetered), key=lambda site: site.budget_bytes)
     if poor := [site.name for site in by_budget if site.budget_bytes < expected.budget_bytes]:
         yield (
             f"These have smaller budgets, so they take a smaller part in gossip and aligning, of as little as"

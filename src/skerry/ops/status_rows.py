@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from skerry.daemon.snapshot import Snapshot
 from skerry.fleet.units import format_bytes, format_duration, list_names
-from skerry.formats.plan import Plan
+from skerry.formats.plan import Plan, is_unmetered
 from skerry.formats.score import BREACH, describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, is_overdue, needs, problems
@@ -36,10 +36,8 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     yield "Training", f"{words(trainer.state)}, {steps} steps, {learning}"
     yield from (("Files", note) for note in trainer.data_notes)
     purposes = ", ".join(f"{name} {format_bytes(sent)}" for name, sent in site.bytes_by_purpose.items() if sent)
-    yield (
-        "Budget",
-        f"{format_bytes(site.bytes_spent)} of {format_bytes(site.budget_bytes)} spent ({purposes or 'idle'})",
-    )
+    cap = "without a cap" if is_unmetered(site.budget_bytes) else f"of {format_bytes(site.budget_bytes)} spent"
+    yield "Budget", f"{format_bytes(site.bytes_spent)} {cap} ({purposes or 'idle'})"
     yield from _aligning_rows(plan, site, site.phase == "aligning")
     if site.elapsed_s >= plan.cutoff_s:
         saved = "contribution saved; " if site.saved else ""

@@ -46,7 +46,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     model_digest: str | None
     bits: float | None
     model_bytes: int
-    budget_bytes: int  # the largest
+    budget_bytes: int  # the largest. This and `max_bytes_sent` leave unmetered sites out
     over_budget: list[str]
     max_bytes_sent: int  # the meter's upper bound over all restarts, or the kernel's count if that is more
     max_metered_bytes: int
@@ -143,6 +143,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
     saved_digests = {event["digest"] for site in run.sites for event in site.named("saved")}
     trainers = [site.snapshot.trainer for site in run.sites if site.snapshot]
     last_unix_s = max((event["time"] for site in survivors for event in site.named("finished")), default=0)
+    capped = [entry for entry, site in zip(traffic, plan.sites, strict=True) if not site.is_unmetered]
     passes = passes_made(manifest, (site.snapshot.site for site in run.sites if site.snapshot))
     return Summary(
         run=plan.name,
@@ -166,9 +167,9 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         model_digest=manifest.model_digest if manifest else None,
         bits=plan.merge.bits,
         model_bytes=plan.layout.model_bytes,
-        budget_bytes=max(site.billed_budget_bytes for site in plan.sites),
+        budget_bytes=max(site.billed_budget_bytes for site in plan.sites if not site.is_unmetered),
         over_budget=list({name: None for name, spent, budget in spending(run) if spent > budget}),
-        max_bytes_sent=max(entry.sent_bytes for entry in traffic),
+        max_bytes_sent=max(entry.sent_bytes for entry in capped),
         max_metered_bytes=max(entry.metered_bytes for entry in traffic),
         max_kernel_bytes=max((entry.kernel_bytes for entry in traffic if entry.kernel_bytes), default=None),
         max_kernel_bytes_both_ways=max(filter(None, map(kernel_bytes_both_ways, run.sites)), default=None),

@@ -9,6 +9,7 @@ from typing import get_args
 import jinja2
 
 from skerry.fleet.units import format_bytes, format_duration, format_time
+from skerry.formats.plan import is_unmetered
 from skerry.formats.status import Phase
 from skerry.ops.overview import needs
 from skerry.ops.status_rows import fleet_rows, site_rows, words
@@ -155,7 +156,7 @@ class Page:
 
     def _group(self, name: str, sites: Sequence[int]) -> Group:
         accounts, counts = [self._sight.accounts[site] for site in sites], Counter(self.states[site] for site in sites)
-        heard = [account.snapshot.site for account in accounts if account.snapshot]
+        heard = [a.snapshot.site for a in accounts if a.snapshot and not is_unmetered(a.snapshot.site.budget_bytes)]
         states = {state: counts[state] for state in STATES if counts[state]}
         spent_bytes, budget_bytes = sum(each.bytes_spent for each in heard), sum(each.budget_bytes for each in heard)
         return Group(name, sites, states, spent_bytes, budget_bytes, self._age(accounts))
