@@ -80,7 +80,7 @@ def deal(
     for lot in sorted(range(len(seats)), key=lambda lot: room[seats[lot][0]]):
         owner, others = seats[lot][0], [site for site in takers if site not in seats[lot]]
         if -room[owner] > TOLERANCE * all_bytes / len(means):
-            copies = _relays(owner, max(1.0, plan.change_bytes * shares[lot]), room, others)
+            copies = _relays(owner, max(1.0, plan.change_bytes * shares[lot]), room, others, len(seats))
             relays[lot] = dict(zip((site for site in others if site not in copies), copies.elements(), strict=False))
     return relays
 
@@ -114,18 +114,18 @@ def _copies_bytes(plan: VisitPlan, takers: int) -> float:
     return min(takers - (not plan.is_standing), math.isqrt(takers) + 1) * plan.change_bytes
 
 
-def _relays(owner: int, copy_bytes: float, room: dict[int, float], takers: Collection[int]) -> Counter[int]:
+def _relays(owner: int, copy_bytes: float, room: dict[int, float], takers: Collection[int], lots: int) -> Counter[int]:
     """How many copies each relay passes on. Each copy is taken from the `room` of its relay, which is changed.
 
     A relay costs the owner a copy, and can start only once it has its own. So each gets all that it has room for
-    before the next gets any.
+    before the next gets any, but fewer than there are lots, or its takers could not fill their links.
     """
     copies, others = Counter[int](), [site for site in takers if site in room]
     while others and copies.total() + len(copies) < len(takers):
         relay = max(copies, key=room.__getitem__, default=None)
         may_add = len(copies) < math.isqrt(len(takers)) and copies.total() + len(copies) + 2 <= len(takers)
-        if may_add and (relay is None or room[relay] < copy_bytes / 2):
-            relay = max(others, key=room.__getitem__)
+        if may_add and (relay is None or room[relay] < copy_bytes / 2 or copies[relay] >= lots - 1):
+            relay = max((site for site in others if site not in copies), key=room.__getitem__, default=relay)
         if relay is None or room[relay] - copy_bytes <= room[owner]:
             break
         copies[relay] += 1
