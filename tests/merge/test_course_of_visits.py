@@ -24,14 +24,14 @@ def run(
     merge_s=1e9,
     finishers=None,
     is_calm=lambda _: True,
-    departures=0,
+    missed=b"",
 ):
     """Returns the last course, the bytes that each cell's members have left, and each visit's share.
 
     `unseen_s` is the time since the cutoff that no visit has counted, by the clock of a visit's caller.
     """
     course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
-    course = replace(course, departures=departures)
+    course = replace(course, missed=missed)
     for number in range(10_000):
         if is_dark(cell := number % CELLS, number // CELLS):
             course = rules.darkened(course, cell, 0)
@@ -64,10 +64,10 @@ def test_an_outage_costs_no_passes():
     assert run(took_s=lambda number: 1e5 if number == 40 else 10)[0].passes == run()[0].passes
 
 
-@pytest.mark.parametrize(("departures", "passes"), [(0, 200), (100, LAPS * CELLS)])
-def test_waits_for_absent_sites_are_made_up_and_under_churn_as_far_as_was_planned(departures, passes):
+@pytest.mark.parametrize(("missed", "passes"), [(b"", 200), (b"\1", LAPS * CELLS)])
+def test_waits_for_absent_sites_are_made_up_and_while_one_is_away_as_far_as_was_planned(missed, passes):
     struck = {"took_s": lambda number: 50 if number % 2 else 20, "is_calm": lambda number: not number % 2}
-    course, _, shares = run(cost=500, departures=departures, **struck)
+    course, _, shares = run(cost=500, missed=missed, **struck)
     assert course.passes == pytest.approx(passes, abs=2) and course.progress > 0.99 and max(shares) < 0.01
 
 

@@ -192,12 +192,11 @@ def _by_the_clock(plan: VisitPlan, course: Course) -> float:
 
 
 def _without_faults(plan: VisitPlan, course: Course) -> float:
-    """The visits that there would still be time for. A fault that lasts delays the run only for the planned ones."""
+    """The visits that there would still be time for. While any site is away, only the planned ones are made up."""
     if not (course.lost_s and course.calm_s):
         return 0.0
     visits = (plan.duration_s - course.yielded_s - course.elapsed_s + course.lost_s) / course.calm_s
-    is_lasting = is_churning(course) or any(course.away)
-    return min(visits, plan.laps * len(course.affords) - course.passes) if is_lasting else visits
+    return min(visits, plan.laps * len(course.affords) - course.passes) if any(course.missed) else visits
 
 
 def _affording(course: Course, cell: int, visits: float) -> Course:

@@ -29,7 +29,7 @@ LEAST_LEFT = 0.05  # of a site's bytes, so that sites can be compared even if al
 OTHER_REGION = 0.3  # a member of another region is preferred, unless its bytes would last for less than this share
 POORER = 0.85  # a cell that can afford less than this share of the visiting cell's visits hands on its extra seats
 HEAVIER = 0.3  # than the largest part: a lot may be, so that small parts need no owners of their own
-SMALL_BYTES = 16_000  # but by no more of a gradient than this, since a visit takes as long as its heaviest lot
+SMALL_BYTES = 64_000  # but by no more of a gradient than this, since a visit takes as long as its heaviest lot
 EARLY_LAPS = 2  # in which views are still cheap to fetch, so any cell hands on its extra seats
 MISSED_CALLS = 3  # in a row, by which a site loses its seats
 
