@@ -116,8 +116,12 @@ def test_a_member_that_leaves_while_it_sends_its_gradient_sends_only_the_rest():
     def sent_bytes(pause_s):
         with standing(parameters=20_000_000, passes=4) as (fleet, trouble):
             site_at(fleet, "visit", 7)
-            while (member := site_at(fleet, "visit_sent", 7)) in {site for pair in seats(fleet) for site in pair}:
-                fleet.run_for(1e-3)
+            site_at(fleet, "visit_followed", 7)
+            member = min({*fleet.plan.cells[0]}.difference(*seats(fleet)))
+            for other in {*fleet.plan.cells[0]} - {member}:  # so that it is back before they have sent theirs
+                trouble.slow_down(other, 0.6)
+            sent = len(fleet.events("visit_sent", member))
+            assert fleet.run_until(lambda: len(fleet.events("visit_sent", member)) > sent, DAY_S)
             before = fleet.network.sent_bytes[member][Purpose.PASSES]
             while fleet.network.sent_bytes[member][Purpose.PASSES] < before + gradient_bytes(fleet) * 0.6:
                 fleet.run_for(1)
