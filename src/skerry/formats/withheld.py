@@ -277,7 +277,8 @@ class Withheld(Struct, frozen=True, array_like=True):
         heldout = self.heldout.against_parent() if self.heldout and self.heldout.beside_parent else None
         if self.stands_in or not ((some := self.beside_parent) and some.parent):
             return Withheld(self.weight, self.sites, heldout=heldout)
-        return replace(some, average=some.parent, lead=some.parent.excess, vote=Vote(), heldout=heldout)
+        lead = some.lead_over(some.parent, Metric.named("r2"))  # in errors, unless there are several quantities
+        return replace(some, average=some.parent, lead=lead, vote=Vote(), heldout=heldout)
 
     def with_parent_final(self) -> "Withheld":
         """For a seal that keeps the parent. Call it on sums that are `without_candidate`."""
