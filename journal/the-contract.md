@@ -65,5 +65,4 @@ The change did not make the source smaller. The watching that went was replaced 
   watches a classifier's, where it took a margin on the logits for a target. Stated ranges will remove it.
 - `tasks/own_losses.py`, `trainer/proof.py` and `tasks/data_check.py` still take a batch's last tensor for its targets
   when they try the scales.
-- `validation/structure.py` still guesses the labels of a task that has no `split`, or predicts `Other()`.
 - A stated `Quantities()` whose loss converts the targets gets only a warning.

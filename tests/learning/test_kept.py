@@ -196,6 +196,21 @@ def test_old_readings_are_placed_by_their_names_and_a_new_sensor_says_nothing_of
     assert (old[:, 2].mean(), old[:, 2].std()) == (pytest.approx(50, abs=0.1), pytest.approx(1, abs=0.1))
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        Names(("month", "class", "a", "renamed"), None, ("ok", "ice")),
+        Names(("month", "class", "a", "b"), None, ("ice", "ok")),
+    ],
+    ids=["a feature is renamed", "the classes have moved"],
+)
+def test_rows_whose_names_have_changed_are_not_used(tmp_path, names):
+    (site := Site(tmp_path, names=Names(("month", "class", "a", "b"), None, ("ok", "ice")))).month(rows(1, (0.05,)))
+    site.state(names=names)
+    now = site.month(rows(2, (0.05,)))
+    assert "another form" in now.problem and row_count(now.data) == 4000
+
+
 def test_a_new_flag_is_down_in_old_rows(tmp_path):
     x, flags = as_flags(*rows(1, (0.05, 0)))
     (site := Site(tmp_path, skerry.Flags())).month((x, flags[:, 0]))

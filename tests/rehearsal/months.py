@@ -14,6 +14,11 @@ from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 
 from skerry.daemon.snapshot import read_snapshot
+from skerry.data import agreement
+from skerry.data.batches import take
+from skerry.fleet.bundle import Bundle
+from skerry.trainer.initial import site_info, site_task
+from skerry.trainer.scoring import keeping_of, withholding_of
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry
 from tests.rehearsal.rehearsals import SKERRY
@@ -51,7 +56,7 @@ def write_export(path, seed, shares, is_miswired):
 
 class Month:
     def __init__(self, folder, number, sites, shares, parent=None, miswired=None, options=(), merge=None):
-        self.folder, self.sites = folder / f"month-{number}", sites
+        self.folder, self.sites, self.parent = folder / f"month-{number}", sites, parent
         self.folder.mkdir()
         for index, name in enumerate(sites):
             write_export(self.folder / f"{name}.csv", [number, index], shares, name == miswired)
@@ -95,10 +100,20 @@ class Month:
         return features, labels, torch.ones(len(labels))
 
     def withheld(self, site):
-        """Those that judge, with the weights that give each class its share of the site's rows."""
+        """Those that judge, with the weights that give each class its share of the site's rows. Some are older."""
         features, labels = self._rows("site_data", site)
         cut = json.loads((self.out / "sites" / site / "state/rows.json").read_text())
-        return features[cut["scored"]], labels[cut["scored"]], torch.tensor(cut["weights"])
+        own = features[cut["scored"]], labels[cut["scored"]], torch.tensor(cut["weights"])
+        if not (self.parent and site in self.parent.sites):
+            return own
+        bundle = Bundle.open(self.out / "sites" / site)
+        data = (task := site_task(bundle)).site_data(site_info(bundle))
+        data, joined, _ = keeping_of(bundle).added_to(data, withholding_of(bundle).cut(data), task)
+        agreement.forget()
+        features, labels = take(data, torch.from_numpy(joined.judging))
+        earlier = self.parent.withheld(site)[0]
+        assert sorted(features.tolist()) == sorted([*own[0].tolist(), *earlier.tolist()])
+        return features, labels, torch.from_numpy(joined.weights).float()
 
     def chances(self, model, features):
         (built := self.task["build_model"]()).load_state_dict(load_file(self.files[model]))

@@ -6,7 +6,8 @@ import shutil
 import sys
 
 import pytest
-from safetensors.torch import load_file
+import torch
+from safetensors.torch import load_file, save_file
 
 from skerry.verify.verify import verify
 from tests.rehearsal.rehearsals import Rehearsal, failed
@@ -14,6 +15,8 @@ from tests.rehearsal.rehearsals import Rehearsal, failed
 TASK = """
 import torch
 from torch import nn
+
+MONTH = 1
 
 def build_model():
     return nn.Sequential(nn.Linear(12, 128), nn.ReLU(), nn.Linear(128, 64), nn.ReLU(), nn.Linear(64, 4))
@@ -62,9 +65,20 @@ def recalls(task, path):
     return 100 * labels[model(features).argmax(1) == labels].bincount(minlength=4) / labels.bincount()
 
 
-def month(folder, number, trainer="task", parent=None, faults=(), contract=""):
+def write_parent(task, path):
+    torch.manual_seed(0)
+    optimizer = torch.optim.Adam((model := task["build_model"]()).parameters(), 0.003)
+    for seed in range(400):
+        features, labels = task["rows"](1000 + seed, (0.05, 0.05, 0), 64)
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(model(features), labels).backward()
+        optimizer.step()
+    save_file(model.state_dict(), path)
+
+
+def month(folder, number, trainer="task", parent=None, faults=()):
     folder.mkdir(exist_ok=True)
-    (path := folder / "task.py").write_text(f"{TASK}\nMONTH = {number}\n{contract}")
+    (path := folder / "task.py").write_text(f"{TASK}\nMONTH = {number}\n")
     (folder / "loop.py").write_text(LOOP)
     command = shlex.join([sys.executable, str(folder / "loop.py"), str(path)]) + " {index} " + trainer
     training = {"steps": 256} | ({"init_from": str(parent / FINAL)} if parent else {})

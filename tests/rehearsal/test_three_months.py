@@ -43,17 +43,17 @@ def test_the_first_month_is_judged_in_full(months):
     assert months[0].card["labels"] == CLASSES and not months[0].card["suspects"]
 
 
-def test_nothing_is_claimed_for_the_fault_that_did_not_occur(months):
-    card = months[1].card
-    assert card["unjudged"]["classes"] == ["3"] and {each["name"] for each in card["classes"]} == {"0", "1", "2"}
-    assert "not judged   class 3 <b>ice</b>, for too few rows" in skerry("verify", months[1].out, status=None)
+def test_the_fault_that_did_not_occur_is_judged_on_last_months_rows(months):
+    card, rows = months[1].card, sum((months[0].withheld(site)[1] == 3).sum() for site in months[1].sites[:3])
+    [line] = [each for each in card["classes"] if each["name"] == "3"]
+    assert line["rows"] == rows >= 16 and line["parent"] and not card["unjudged"]["classes"]
     assert not card["suspects"]
 
 
 def test_the_third_month_shows_that_the_second_kept_the_fault(months):
     features, labels, _ = months[2].heldout("north")
     first, second = ((x.chances("final", features).argmax(1) == 3)[labels == 3].float().mean() for x in months[:2])
-    assert second > first - 0.2 > 0.2
+    assert second > first - 0.05 > 0.35
 
 
 def test_the_bad_site_is_the_worst_and_is_named(months):

@@ -1,16 +1,30 @@
 """Withheld rows are as unseen as held-out ones, and every class and pattern still trains."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
-from skerry import read_rows
+from skerry import Contract, read_rows
 from skerry.data.batches import Rows, as_data
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput
+from skerry.tasks.objective import Objective
 from skerry.validation.copies import LINGERS, MISLEADING, RECURS, REPEATED
-from tests.validation.logs import as_file, as_tensors, cut_of, lines_of, log_of, states_of, trained, windows
+from skerry.validation.labels import stated_labels
+from tests.validation.logs import (
+    as_file,
+    as_tensors,
+    cut_of,
+    lines_of,
+    log_of,
+    states_of,
+    trained,
+    windows,
+    withholding,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -380,14 +394,16 @@ def test_rounded_readings_of_a_turbine_that_stands_still_are_no_copies(rows, dec
         ),
     ],
 )
-def test_rows_are_withheld_and_each_fault_trains_though_the_label_is_not_last(row):
+def test_rows_are_withheld_and_each_fault_trains_where_the_contract_says_that_the_label_is_not_last(row):
     labels = torch.zeros(4000, dtype=torch.long)
     for spell in range(4):
         labels[500 + 900 * spell :][:60] = 1 + spell
     readings = torch.randn(4000, 8, generator=torch.Generator().manual_seed(0))
     data = Subset(list(map(row, range(4000), readings, labels)), range(4000))
+    guarded = as_data(data, "rows", lambda rows: torch.stack([x["label" if isinstance(x, dict) else 1] for x in rows]))
+    objective = Objective("classes", None, Contract(split=lambda labels: (None, labels)))
     for site in range(6):
-        cut = cut_of(data, site=site, sites=6)
+        cut = withholding(site=site, sites=6).cut(data, partial(stated_labels, guarded, objective))
         assert min(len(cut.steering), len(cut.judging)) > 100
         assert labels[cut.untrained].bincount(minlength=5)[1:].max() <= 24
 

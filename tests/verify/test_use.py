@@ -32,7 +32,7 @@ ACCURACY, NO_FORM = Metric.named("accuracy"), Form()
 def checks_of(found, heldout=None, form=NO_FORM, taught=(), **changes):
     sums = pool(found)
     card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
-    lineage = {"form": form, "taught": Taught(rows=taught)}
+    lineage = {"keeps_parent": False, "form": form, "taught": Taught(rows=taught)}
     checks = use_checks(
         SimpleNamespace(parent="last", is_unjudged=False, unheard=None, cut_short=None, unlike_parent="", **lineage),
         withheld,

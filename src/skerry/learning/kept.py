@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
@@ -29,24 +30,27 @@ from skerry.formats.lineage import Names
 from skerry.storage.files import replacing
 from skerry.storage.patience import patiently
 from skerry.tasks.failures import describe_error
-from skerry.tasks.lineage.sensors import placed_by_names
+from skerry.tasks.lineage.sensors import mean_the_same, placed_by_names
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.scales import Floats
 from skerry.validation.copies import MISLEADING
 from skerry.validation.draw import GAP, JUDGES, STEERS, TRAINS
-from skerry.validation.labels import READING_S
 from skerry.validation.reading import Indexes, Reader
 from skerry.validation.split import HEAVIEST, Cut
 
 CLASS_ROWS = 4096
-MOST_ROWS = {TRAINS: 65_536, JUDGES: 2048, STEERS: 512}  # of all classes together
-MOST_BYTES = 256 << 20  # of the rows of one use
+MOST_BYTES = 256 << 20
+ROOM = {
+    TRAINS: (65_536, 0.75),
+    JUDGES: (2048, 0.2),
+    STEERS: (512, 0.05),
+}  # rows of all classes, and a share of those bytes
 LEAST_DRAWS, MOST_DRAWS = 1 / 7, 1.0  # of kept rows for each of this month's, before scarce classes are topped up
 LIFT = 0.5  # on top of the share of a class that has no new rows, since rows that the model knows push it less
 FILES_KEPT, FORMAT = 3, 1
-READ_ROWS = 256  # at a time
+READ_ROWS, READING_S = 256, 10.0  # at a time, and the time after which the rows that were read must do
 
 
 class Kept(NamedTuple):
@@ -77,6 +81,7 @@ class Keeping:
 
     path: Path | None = None
     earlier: Sequence[Path] = ()
+    names: Names | None = None  # the plan's, since a loop reads its rows without the task
 
     def added_to(self, data: Data, cut: Cut, task: Task) -> WithKept:
         """Also writes this run's file. Whatever goes wrong costs only the kept rows, and is returned as a problem."""
@@ -109,7 +114,7 @@ class Keeping:
                 problems.append(f"the rows that it kept in {path.name} are damaged")
                 continue
             old = Kept(**stored["rows"])
-            if columns := _fitted(old.columns, new.columns, stored, task):
+            if columns := _fitted(old.columns, new.columns, stored, task, self._names(task)):
                 return old._replace(columns=columns, ages=old.ages + 1), path
             problems.append(
                 f"the rows that it kept in {path.name} have another form than this month's, so the model may forget "
@@ -118,8 +123,12 @@ class Keeping:
             return None, path
         return None, None
 
+    def _names(self, task: Task) -> Names:
+        names = next(iter(task.names), self.names or Names(()))
+        return replace(names, outputs=task.contract.names or names.outputs)
+
     def _write(self, path: Path, kept: Kept, task: Task, source: Path | None) -> None:
-        names = msgspec.to_builtins(next(iter(task.names), None))
+        names = msgspec.to_builtins(self._names(task))
         with replacing(path, mode=0o600) as draft:
             torch.save({"format": FORMAT, "predicts": task.kind, "names": names, "rows": kept._asdict()}, draft)
         for each in newest_first(path.parent)[FILES_KEPT:]:
@@ -186,10 +195,12 @@ def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, T
         uses[cut.steering], uses[cut.judging] = STEERS, JUDGES
     order = torch.randperm(len(uses))
     grouping, parts = _Grouping(objective), list[tuple[Tensor, Tensor]]()
-    for some_uses in (uses == TRAINS, uses != TRAINS):
+    for some_uses in (uses == TRAINS, (uses == JUDGES) | (uses == STEERS), uses == GAP):
         end_s = time.monotonic() + READING_S
         for some in torch.split(order[some_uses[order]], READ_ROWS):
-            parts += grouping.of(data, some) if len(some) and time.monotonic() < end_s else ()
+            if not len(some) or time.monotonic() > end_s:
+                break
+            parts += grouping.of(data, some)
     read, groups = map(torch.cat, zip(*parts, strict=True))
     uses, row_bytes = uses[read], size_bytes(columns_of(data, read[:16])) / len(read[:16])
     shares = groups[uses == TRAINS].bincount(minlength=int(groups.max()) + 1) / (uses == TRAINS).sum()
@@ -202,11 +213,11 @@ def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, T
 def _evenly(groups: Tensor, uses: Tensor, ages: Tensor, row_bytes: float) -> Tensor:
     """The rows that there is room for. Groups take turns, and so do the months within each."""
     chosen = []
-    for use, most in MOST_ROWS.items():
+    for use, (most, share) in ROOM.items():
         rows = (uses == use).nonzero()[:, 0]
         rows = rows[_ranks(groups[rows] * (1 + ages.max()) + ages[rows]).argsort(stable=True)] if len(rows) else rows
         ranks, order = _ranks(groups[rows]).sort(stable=True)
-        chosen.append(rows[order[ranks < CLASS_ROWS][: min(most, int(MOST_BYTES / max(row_bytes, 1)))]])
+        chosen.append(rows[order[ranks < CLASS_ROWS][: min(most, int(share * MOST_BYTES / max(row_bytes, 1)))]])
     return torch.cat(chosen)
 
 
@@ -216,15 +227,16 @@ def _ranks(keys: Tensor) -> Tensor:
     return torch.empty_like(order).scatter_(0, order, torch.arange(len(keys)) - torch.searchsorted(ordered, ordered))
 
 
-def _fitted(old: Columns, new: Columns, stored: Any, task: Task) -> Columns | None:
+def _fitted(old: Columns, new: Columns, stored: Any, task: Task, names: Names) -> Columns | None:
     """In this month's form. New sensors get the readings of random rows of this month, and new flags are down."""
-    if old.keys() != new.keys() or stored["predicts"] != task.kind:
+    before = msgspec.convert(stored["names"], Names)
+    if old.keys() != new.keys() or stored["predicts"] != task.kind or not mean_the_same(before, names):
         return None
-    old, before = {name: old[name] for name in new}, msgspec.convert(stored["names"], Names | None)
+    old = {name: old[name] for name in new}
     features, donors, labels, like = old.get("/0"), new.get("/0"), old.get("/1"), new.get("/1")
-    if before and task.names and isinstance(features, Tensor) and isinstance(donors, Tensor):
+    if isinstance(features, Tensor) and isinstance(donors, Tensor):
         drawn = donors[torch.randint(len(donors), (len(features),))]
-        old["/0"] = placed_by_names(features, before, drawn, task.names[0])
+        old["/0"] = placed_by_names(features, before, drawn, names)
     if task.kind == "flags" and len(new) == 2 and isinstance(labels, Tensor) and isinstance(like, Tensor):
         added = like[0].numel() - labels[0].numel() if labels.ndim <= like.ndim == 2 else 0
         old["/1"] = functional.pad(labels.reshape(len(labels), -1), (0, added)) if added > 0 else labels
@@ -273,7 +285,7 @@ def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats]:
     before = (old.groups.bincount(old.shares, width) / old.groups.bincount(minlength=width).clamp(1)).numpy()
     before = before / max(1, before.sum())
     fall, rise = (before - now).clip(0), (now - before).clip(0)
-    return draws * before + fall * (1 + LIFT * (1 + draws) * fall / before.clip(1e-9)), draws * rise
+    return draws * before + fall + LIFT * (1 + draws) * fall**2 / before.clip(1e-9), draws * rise
 
 
 def _counted(rows: Kept, places: Tensor, use: int, totals: Floats) -> tuple[Indexes, Floats]:

@@ -96,7 +96,7 @@ def train(bundle: Bundle, device: str) -> None:
     with task.blamed("preparing to train"):
         recipe = Recipe(
             model,
-            objective.class_counts(data) if len(gradients.cut.more) else counts,
+            objective.class_counts(gradients.cut.counted(gradients.data)) if len(gradients.cut.more) else counts,
             task.build_optimizer,
             objective.recipe_loss,
             len(plan.sites),

@@ -93,7 +93,8 @@ def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
             earlier += newest_first(folder)
             earlier += newest_first(beside) if not earlier or earlier == [path] else []
     earlier = [each for each in earlier if each != path and each.stem != bundle.settings.salvages]
-    return Keeping(path if writes else None, sorted(earlier, key=lambda each: each.stem != bundle.plan.parent))
+    earlier.sort(key=lambda each: each.stem != bundle.plan.parent)
+    return Keeping(path if writes else None, earlier, form.names if (form := bundle.plan.layout.form) else None)
 
 
 def parents_state(bundle: Bundle) -> dict[str, State]:

@@ -9,6 +9,7 @@ from skerry.formats.plan import Withhold
 from skerry.tasks.loading import SiteInfo, Task, fleets_site, fleets_task
 from skerry.tasks.undo import random_state_kept
 from skerry.validation.copies import MISLEADING
+from skerry.validation.labels import stated_labels
 from skerry.validation.split import Withholding
 
 
@@ -17,7 +18,8 @@ def check_cut(task: Task, data: Data, site: SiteInfo, withhold: Withhold | None,
     checks_copies = aligns and not (withhold or task.has_site_heldout)
     if not (checks_copies or withhold == "groups"):
         return []
-    if (doubt := Withholding(site, withhold=withhold, checks_copies=checks_copies).cut(data).doubt) in MISLEADING:
+    withholding = Withholding(site, withhold=withhold, checks_copies=checks_copies)
+    if (doubt := withholding.cut(data, lambda: stated_labels(data, task.meaning)).doubt) in MISLEADING:
         raise BadInput(f"{task.name}: at {site.name}, {doubt}.")
     return [doubt] if doubt else []
 

@@ -75,15 +75,14 @@ def draw(structure: Structure, before: Uses, rules: Rules) -> Uses:
     kinds, new = structure.kinds, np.flatnonzero(before == NEW)
     counts = np.bincount(kinds)
     should_judge = counts * SHARE >= 1 if structure.has_classes else counts < 0
-    others = () if by_groups(structure, rules.withhold) else structure.others  # one of them may name the group
     best: tuple[tuple[float, ...], Uses] | None = None
     for rank, uses in _draws(structure, before, new, rules):
-        lost, *lost_of_others = (max(0.0, _most_lost(each, uses) - MOST_LOST) for each in (kinds, *others))
+        lost = max(0.0, _most_lost(kinds, uses) - MOST_LOST)
         is_judged = np.bincount(kinds[uses == JUDGES], minlength=len(counts)) > 0
-        flaws = lost, rank, int((should_judge & ~is_judged).sum()), sum(lost_of_others)
+        flaws = lost, rank, int((should_judge & ~is_judged).sum())
         if best is None or flaws < best[0]:
             best = flaws, uses
-        if not (lost or any(flaws[2:])) or (not best[0][0] and best[0][1] < rank):
+        if not (lost or flaws[2]) or (not best[0][0] and best[0][1] < rank):
             break
     assert best is not None
     return best[1]
@@ -127,14 +126,12 @@ def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> It
     for random in randoms:
         judging, steering, gaps = (_rounded(np.array([float(each)]), random)[0] for each in sizes)
         drawn = _blocks(len(new), judging, steering, gaps, margin, random.random(MOST_BLOCKS))
-        for kinds in (*[structure.kinds] * structure.has_classes, None, *structure.others):
-            if kinds is None:
-                yield 1, done(new, drawn)
-            elif len(new):
-                mended = done(new, _with_each_class(drawn, kinds[new], sizes, margin, rules, random))
-                # Windows whose classes change often would need gaps around too many small blocks.
-                if not margin or (mended[new] != TRAINS).sum() <= 1.5 * max(sum(sizes), (drawn != TRAINS).sum()):
-                    yield 1, mended
+        if structure.has_classes and len(new):
+            mended = done(new, _with_each_class(drawn, structure.kinds[new], sizes, margin, rules, random))
+            # Windows whose classes change often would need gaps around too many small blocks.
+            if not margin or (mended[new] != TRAINS).sum() <= 1.5 * max(sum(sizes), (drawn != TRAINS).sum()):
+                yield 1, mended
+        yield 1, done(new, drawn)
 
 
 def _sizes(new: int, rows: int, judges: int, rules: Rules) -> _Sizes:

@@ -3,7 +3,7 @@
 import math
 import time
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import suppress
 from numbers import Real
 from typing import Any
@@ -63,43 +63,16 @@ class Reader:
                     values[: len(row) - 1], values[-1:] = row[:-1][: self.width], row[-1]
         return found
 
-    def small_parts(self, parts: list[int], indexes: Indexes) -> Values:
-        """Only these, of rows whose others may differ in size. Each is cut or padded at its start."""
-        found = np.zeros((len(indexes), sum(self.parts[at].size for at in parts)), np.float32)
-        for values, index in zip(found, indexes.tolist(), strict=True):
-            row, end = self._parts(index), 0
-            for at in parts if len(row) == len(self.parts) else ():
-                end += (size := self.parts[at].size)
-                values[end - min(size, row[at].size) : end] = row[at].ravel()[-size:]
-        return found
-
-    def chunks(self, indexes: Indexes, within_s: float = math.inf, parts: list[int] | None = None) -> Iterator[Values]:
+    def chunks(self, indexes: Indexes, within_s: float = math.inf) -> Iterator[Values]:
         """Raises `TooSlow` as soon as a Dataset's own code is seen to need longer."""
         size, began_s = math.ceil(CHUNK_VALUES / self.width) if self.is_array else CHUNK_ROWS, time.monotonic()
         for first in range(0, len(indexes), size):
             if not self.is_array and time.monotonic() - began_s > within_s * max(FIRST_LOOK, first / len(indexes)):
                 raise TooSlow
-            some = indexes[first : first + size]
-            yield self.small_parts(parts, some) if parts else self.values(some)
+            yield self.values(indexes[first : first + size])
 
     def keys(self, indexes: Indexes, within_s: float = math.inf) -> Keys:
         return np.concatenate([np.zeros(0, np.uint64), *map(keys_of, self.chunks(indexes, within_s))])
-
-    def column(self, part: int) -> NDArray[Any] | None:
-        """That part of all rows, without reading the others, if they are in memory."""
-        tensors = getattr(self.whole, "tensors", None) or [None, getattr(self.whole, "labels", None)]
-        if not (self.is_array and len(tensors) == len(self.parts) and isinstance(tensors[part], Tensor)):
-            return None
-        found = _numbers(tensors[part])
-        return (found if self.chosen is None else found[self.chosen]).reshape(self.rows, -1)
-
-    @property
-    def has_keys(self) -> bool:
-        """Whether rows are dicts, whose order says nothing."""
-        for index in range(0 if self.is_array else min(self.rows, CHUNK_ROWS)):
-            with suppress(Exception):
-                return isinstance(self.whole[index], Mapping)
-        return False
 
     def _batch(self, indexes: Indexes) -> list[Any]:
         chosen = torch.from_numpy(indexes if self.chosen is None else self.chosen[indexes])

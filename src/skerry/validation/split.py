@@ -25,7 +25,7 @@ from skerry.tasks.loading import SiteInfo
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.validation.copies import DOUBTS, MISLEADING, doubt_of
 from skerry.validation.draw import JUDGES, NEW, STEERS, TRAINS, Rules, Uses, by_groups, draw
-from skerry.validation.labels import Labels
+from skerry.validation.labels import Labels, stated_labels
 from skerry.validation.marks import Marks
 from skerry.validation.reading import Indexes, Reader
 from skerry.validation.stored import Past, StoredCut, packed, past_of, series_of
@@ -56,6 +56,10 @@ class Cut(NamedTuple):
             return data
         return Subset(data, cast(Sequence[int], _Others(row_count(data), self.untrained, self.more)))
 
+    def counted(self, data: Data) -> Data:
+        """Each row that trains, once. A loss that makes up for the mix of classes then favours those with few rows."""
+        return self._replace(more=np.intersect1d(self.more, self.untrained)).training(data)
+
 
 _NONE = np.zeros(0, np.int64)
 NO_CUT = Cut(_NONE, _NONE, np.zeros(0), _NONE, _NONE)
@@ -75,8 +79,8 @@ class Withholding:
     checks_copies: bool = False  # for a `doubt`
     salvages: bool = False
 
-    def cut(self, data: Data, labels: Callable[[], Labels | None] = lambda: None) -> Cut:
-        """`labels` is called only if rows must be drawn."""
+    def cut(self, data: Data, labels: Callable[[], Labels | None] | None = None) -> Cut:
+        """`labels` is called only if rows must be drawn. By default they are those of plain `(x, y)` rows."""
         with random_state_kept():
             seed_random_state([0])  # reading a row may draw on it
             reader = Reader(data)
@@ -84,7 +88,8 @@ class Withholding:
                 return NO_CUT
             stored, is_ours = self._stored()
             if not (is_ours and stored and _is_current(stored, reader)):
-                stored = self._renewed(stored, is_ours, reader, 1 - skipped_rows(data).count / reader.rows, labels())
+                usable = 1 - skipped_rows(data).count / reader.rows
+                stored = self._renewed(stored, is_ours, reader, usable, labels() if labels else stated_labels(data))
         assert stored is not None and stored.scored is not None
         uses, most = stored.uses, Rules(self.site.count, (), 0).most_steering
         steering = np.flatnonzero(uses == STEERS)

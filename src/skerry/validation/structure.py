@@ -3,7 +3,6 @@
 import dataclasses
 import math
 from collections import Counter
-from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -15,7 +14,7 @@ from torch.utils.data import ConcatDataset, Subset
 
 from skerry.data.copying import Summary
 from skerry.data.file_rows import FileRows
-from skerry.validation.labels import MOST_LABELS, READING_S, Labels
+from skerry.validation.labels import READING_S, Labels
 from skerry.validation.reading import Indexes, Reader, TooSlow
 
 MOST_CLASSES = 4096
@@ -37,7 +36,6 @@ class Structure:
     names: tuple[str, ...] = ()  # of the groups, if `read_rows` knows them. Others are series of windows
     times: NDArray[np.float64] | None = None
     is_group_a_feature: bool = False  # so the model must meet each
-    others: Sequence[Indexes] = ()  # its kinds by its other parts, any of which may be the label. None may be lost
 
 
 class _Overlap(NamedTuple):
@@ -57,9 +55,8 @@ class _Files(NamedTuple):
 
 
 def structure_of(reader: Reader, labels: Labels | None = None) -> Structure:
-    """Without stated `labels`, any small part of a row may be those."""
-    files = _files_in(reader.whole)
-    found = _of_files(reader, files) if files else _of_rows(reader, finds_labels=labels is None)
+    """`read_rows` knows its own labels. Other rows are all of one kind unless they come with `labels`."""
+    found = _of_files(reader, files) if (files := _files_in(reader.whole)) else _of_rows(reader)
     if labels is None:
         return found
     values = labels.values if reader.places is None else labels.values[reader.places]
@@ -67,27 +64,15 @@ def structure_of(reader: Reader, labels: Labels | None = None) -> Structure:
     return dataclasses.replace(found, kinds=kinds, has_classes=has_classes)
 
 
-def _of_rows(reader: Reader, *, finds_labels: bool) -> Structure:
-    overlap, groups, parts, last = _overlap(reader), None, reader.parts, len(reader.parts) - 1
-    small = [
-        at for at, part in enumerate(parts) if finds_labels and last and part.size <= (MOST_LABELS if at == last else 1)
-    ]
-    columns: dict[int, NDArray[Any]] = {}
-    with suppress(Exception):
-        columns = {at: column for at in small if (column := reader.column(at)) is not None}
-    wanted = [at for at in small if at not in columns]
-    if wanted or (overlap and reader.rows * reader.width <= MOST_COMPARED_VALUES):
-        with suppress(TooSlow):
-            read, groups = _scanned(reader, wanted, overlap)
-            columns |= read
-    if reader.chosen is not None and (np.diff(reader.chosen) != 1).any():
-        groups = None  # a window that is missing looks like the end of a series
-    found = {at: _kinds(reader.rows, columns[at], parts[at].dtype.kind != "f") for at in sorted(columns)}
-    kinds, has_classes = found.pop(last, _kinds(reader.rows, None, False))
-    others = [each for each, are_classes in found.values() if are_classes and each.any()]
-    if others and not (has_classes and kinds.any()) and (reader.has_keys or parts[last].dtype.kind != "f"):
-        kinds, has_classes = others.pop(), True  # the last part is a time, a name or the readings
-    return Structure(reader.rows, kinds, has_classes, overlap.window if overlap else 1, groups, others=others)
+def _of_rows(reader: Reader) -> Structure:
+    found = Structure(reader.rows, np.zeros(reader.rows, np.int64))
+    if not (overlap := _overlap(reader)):
+        return found
+    is_whole = reader.chosen is None or (np.diff(reader.chosen) == 1).all()  # a missing window looks like a series' end
+    with suppress(TooSlow):
+        if is_whole and reader.rows * reader.width <= MOST_COMPARED_VALUES:
+            found = dataclasses.replace(found, groups=_series(reader, overlap))
+    return dataclasses.replace(found, window=overlap.window)
 
 
 def _files_in(data: object) -> _Files | None:
@@ -151,9 +136,8 @@ def _kinds(rows: int, labels: NDArray[Any] | None, is_whole: bool) -> tuple[Inde
         by_rarity = labels[:, np.argsort(labels.sum(0), kind="stable")] == 1
         return np.where(by_rarity.any(1), by_rarity.argmax(1) + 1, 0), True
     last = np.nan_to_num(labels[:, -1].astype(np.float64) if labels.dtype == bool else labels[:, -1])
-    levels, counts = np.unique(last, return_counts=True)
-    do_recur = is_whole and 2 * (counts == 1).sum() <= rows  # a time or an index is no class
-    if labels.shape[1] == 1 and len(levels) <= (MOST_CLASSES if do_recur else MOST_LEVELS):
+    levels = np.unique(last)
+    if labels.shape[1] == 1 and len(levels) <= (MOST_CLASSES if is_whole else MOST_LEVELS):
         return np.searchsorted(levels, last), True
     if rows * TAIL < FEWEST_IN_TAIL:
         return np.zeros(rows, np.int64), False
@@ -184,19 +168,12 @@ def _overlap(reader: Reader) -> _Overlap | None:
     return _Overlap(math.ceil(len(places) / step), tuple(places[:-step].ravel()), tuple(places[step:].ravel()))
 
 
-def _scanned(
-    reader: Reader, wanted: list[int], overlap: _Overlap | None
-) -> tuple[dict[int, NDArray[Any]], Indexes | None]:
-    """Those parts of each row, and the number of its series."""
-    only = None if overlap or reader.is_array else wanted
-    bounds = np.cumsum([0, *(part.size * (not only or at in only) for at, part in enumerate(reader.parts))])
-    ends, breaks, tail = [], [], np.zeros(len(overlap.later) if overlap else 0, np.float32)
-    for values in reader.chunks(np.arange(reader.rows), READING_S, only):
-        ends.append({at: values[:, bounds[at] : bounds[at + 1]].copy() for at in wanted})
-        if overlap:
-            bits = values.view(np.uint32)  # so that a gap equals itself
-            tails = np.concatenate([tail.view(np.uint32)[None], bits[:, overlap.later]])
-            breaks.append((tails[:-1] != bits[:, overlap.earlier]).any(1))
-            tail = tails[-1]
-    read = {at: np.concatenate([each[at] for each in ends]) for at in wanted}
-    return read, np.concatenate([[0], np.concatenate(breaks)[1:].cumsum()]) if overlap else None
+def _series(reader: Reader, overlap: _Overlap) -> Indexes:
+    """The number of each window's series."""
+    breaks, tail = [], np.zeros(len(overlap.later), np.uint32)
+    for values in reader.chunks(np.arange(reader.rows), READING_S):
+        bits = values.view(np.uint32)  # so that a gap equals itself
+        tails = np.concatenate([tail[None], bits[:, overlap.later]])
+        breaks.append((tails[:-1] != bits[:, overlap.earlier]).any(1))
+        tail = tails[-1]
+    return np.concatenate([[0], np.concatenate(breaks)[1:].cumsum()])

@@ -115,6 +115,8 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
 
 def _unchecked_classes(manifest: Manifest, card: Scorecard) -> list[int]:
     """Those that the model should know, and of which no site had a row to judge by."""
+    if manifest.keeps_parent:
+        return []
     known = {number for number, rows in enumerate(manifest.taught.rows) if rows >= KNOWN_ROWS}
     form, lacking = manifest.form, (int(name) for name in card.rowless if name.isdecimal())
     return [each for each in lacking if (each in known or form.has_plain_parent) and each not in form.retired]

@@ -73,7 +73,7 @@ class TaskGradients:
         self.judging_rows = Subset(data, self.cut.evenly.tolist())
         self.doubt = self.cut.doubt
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
-        self._rows, self.shift = 0, ClassShift(task, model, self.training_rows if len(self.cut.more) else data)
+        self._rows, self.shift = 0, ClassShift(task, model, self.cut.counted(data) if len(self.cut.more) else data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:

@@ -51,7 +51,7 @@ class Site:
         labels = partial(stated_labels, data, self.objective)
         cut = NO_CUT if trial.own_loop else setup.withholding(self.info).cut(data, labels)
         data, cut, _ = setup.keeping(self.info, writes=True).added_to(data, cut, setup.task)
-        self.data = cut.training(data)
+        self.data, self._counted = cut.training(data), cut.counted(data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
         self._readings = setup.readings(self.data) if self.takes_part else Readings()
@@ -125,7 +125,7 @@ class Site:
             optimizer = (build_optimizer or self._build_optimizer)(self.model.parameters())
             self.recipe = OwnLoop(self.objective.loss, self.model, optimizer)
         else:
-            counts = self.objective.class_counts(self.data)
+            counts = self.objective.class_counts(self._counted)
             loss = self.objective.recipe_loss
             self.recipe = Recipe(
                 self.model, counts, build_optimizer, loss, trial.sites, has_parent, trial.learning, task.contract

@@ -37,6 +37,13 @@ def old_by_names(parents: Names, ours: Names) -> Tensor | None:
     return is_old.view(row_shape(ours))
 
 
+def mean_the_same(old: Names, ours: Names) -> bool:
+    """Features may have come or gone, but not both, since one might have been renamed. Outputs keep their places."""
+    before, now = ({*map(column_key, each.features)} for each in (old, ours))
+    outputs = zip(map(column_key, old.outputs), map(column_key, ours.outputs), strict=False)
+    return (before <= now or now <= before) and all(theirs == own for theirs, own in outputs)
+
+
 def placed_by_names(old: Tensor, names: Names, rows: Tensor, ours: Names) -> Tensor:
     """`rows` with the values of `old` wherever that has the same feature and step. `old` if either was reshaped."""
     if (old.shape[1:], rows.shape[1:]) != (row_shape(names), row_shape(ours)):
