@@ -726,3 +726,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The task states what it means](the-contract.md)
 - [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)
 - [Tests that failed on a crowded machine, and eased assertions](bug-tests-race-the-clock.md)
+
+## Bugs and decisions of 0.14.0
+
+- [The bytes that carry a gradient or its change](useful-bytes.md)

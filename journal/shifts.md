@@ -1,7 +1,7 @@
 # Shifts: a few cells rotate at a time
 
-**Decision:** build shifts into the protocol, in the form under [What to build](#what-to-build). The learning simulator has them, with `whole.shifts.width=4`. **Real nodes do not.**
-In a twin at 0.6M parameters they gain 0.2 to 0.8 points, which **the shipped code has yet to confirm.** Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
+**Decision:** from eight cells on, the cells of whole passes work in shifts. `merge/visits/shifts.py` has the order, for real nodes and for both simulators. `split.shift_cells=0` turns it off in the learning simulator.
+In a twin at 0.6M parameters shifts gain 0.2 to 0.8 points. [The study of size](size.md) has what was measured on the shipped code. Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
 
 ## The problem
 
@@ -49,23 +49,35 @@ Five views that make up for each other diverged at 0.6 bits.
 
 On `gearbox`, with changes of 0.5 bits and views that aim ahead, all 20 cells scored 89.8 and shifts 95.9. So only shifts allow so few. But it is better to keep the bits and shrink the cells: see [half the bytes](size.md#half-the-bytes).
 
-## On the shipped code
+## The protocol
 
-[The study of size](size.md#on-the-shipped-code) has the runs, with their commands and bytes.
+The baton carries a `Rota`: the cells of this lap, and the visits that each cell is still owed in this round. The next lap follows from that alone, so whoever passes the baton on gets the same answer.
 
-The simulator first measured forgetting on the same rows, at the first and the last visit of a shift. That counts what the model learns meanwhile, and read 1.59 on `gearbox`, which ended the shifts after one round.
-It now compares each shift's first lap with the last lap of the shift before, as the twin does. **The simulator has not run `narrow_gearbox` or `loads` with shifts,** so check the bound there first.
+- **A visit's number still names its cell.** The numbers of resting cells are left out. So requests, stored batons and the rule that a cell takes each number once stay as they were, and a site with an old disk needs no history.
+  The first plan was to number visits without gaps and to look the cell up in the baton. An owner would then have needed the right baton to know whose view a request meant.
+- **The first two laps are wide.** The first simulator began with a shift. But only sites that are heard by 8.5% of the progress set the weight decay, which left it to two shifts. The survey of classes also took a whole round.
+- **A dark cell keeps its visits.** So does one without trainers or bytes. A resting cell takes its place within a lap, and each new shift calls it again. While fewer than eight cells or no majority can work, laps are wide and the round waits.
+- **Forgetting** compares the cells that join with those that have just left, so what the model learns meanwhile does not count. The same rows at a shift's first and last visit read 1.59 on `gearbox`, which was a false alarm.
+  A fleet without a positive withheld loss cannot measure it, and takes no shifts. With only two shifts, the comparison is between different cells, so unlike cells can end the rounds early.
+- **All cells rotate from 85% of the progress at the latest,** even inside a round, so every cell counts among those that finished.
+- **A rest is no absence.** A member forgives a high loss after an absence. Had it done so after every rest, a rate that is too high would never have been noticed.
+- **Resting cells wait for their turn** before they look for a dropped baton, since each look dials every cell. One member of each still looks after 1.25 wide laps, or a power cut at the end of a shift would cost a whole round's time.
 
-## What to build
+A run with a parent has no shifts, since nobody has measured what it would forget.
 
-`learning/simulate/whole/shifts.py` is the reference, and has no I/O.
+## What it costs
 
-1. A *round* cuts the cells into shifts of four or five. Each shift makes eight laps, so every cell makes the same number of visits. With under 20 laps in all, make five.
-2. The baton holds the round's first visit and its laps, from which `formats.visits.cell_of` gives the cell of any visit. It also holds the change's coarseness: 0.35 for a shift's first lap, and 1.18 for its others. `owner.change_for` already takes that.
-3. The last round is shortened to end at 80% of the progress, and none has under three laps. All cells then rotate, and the first of those laps is as fine as joining.
-4. Members already report their withheld loss after each visit. Take the geometric mean of cells' losses at joining, without the round's first shift, and at leaving, without its last. End the rounds for good if their ratio passes 1.5. Fleets of under eight cells get no shifts.
-5. A dark cell's turns go to the resting cell with the fewest visits, which then makes that many fewer in its own shift. This is not simulated: the simulator skips a dark cell.
-6. A joining change has about 2.8 bits a weight, and the others 0.8. So deadlines and budgets must take a change's size from the baton. A cell rests for over 100 visits, so `Member` and the steering must count absences in the cell's own visits.
-7. An owner needs only the views of the cells on shift in memory. A member has three visits' time to [choose its rows](chosen-rows.md), which is today's limit.
+| | Without shifts | With |
+| --- | --- | --- |
+| Passes that 5 models pay for, at 600 sites and 50M, by `experiments.visits.spending` | 896 | 879 |
+| Passes in the fault simulator, at 108 sites in 18 cells and 50M, on seed 1 | 411 | 396 |
+| Its mean visit; its median; its longest | 173 s; 177; 272 | 172 s; 141; 384 |
 
-**Test.** `tests/learning/whole/test_shifts.py`.
+The loss is the fine change of the first wide lap. The second row has shifts of five laps, which pay for a fine change less often. Both rows assume the twin's sizes of 2.6 and 0.76 times the usual change.
+
+Short shifts cost more. With 14 laps and shifts of three, the same count gave 309 passes for 375, of 350 planned, which `status` would have called cut short. So a plan of under 28 laps has no shifts.
+
+**On real nodes,** 32 sites in eight cells made 650 passes of 624 planned on `tiny`, with 81 or 82 for each cell. They took one round of shifts, and then went wide. All ended with one model, within their budgets, and `verify` passed.
+In the fault simulator, 27 seeds of random faults with shifts of two broke no promise.
+
+**Tests.** `tests/merge/test_shifts.py` and `tests/simulator/test_shifts.py`.

@@ -22,7 +22,7 @@ Without gossip the plan allows the passes only 3.1 models, for 3.8. Each figure 
 | --- | --- | --- | --- |
 | Neither | 94.19 | 661 | 2.89 |
 | **Chosen rows** | **97.40** | 667 | 2.88 |
-| Shifts of 4, ended after one round by [a false alarm](shifts.md#on-the-shipped-code) | 94.27 | 650 | 2.88 |
+| Shifts of 4, ended after one round by [a false alarm](shifts.md#the-protocol) | 94.27 | 650 | 2.88 |
 
 A second run with shifts, after that was mended, was stopped for lack of time. **So the shipped code has not confirmed shifts, alone or with chosen rows.**
 The twin has, at 0.6M and on the seed that it was tuned on: with gradients and views rounded, neither scored 96.45, and both 98.07.
@@ -96,7 +96,7 @@ With `cache`, it saves the passes twenty times, and a stopped trial goes on as i
 ## What to do next
 
 1. Run `python -m experiments.size.twin experiments/size/large.txt` on a GPU. It has each idea by itself at 10M, both models, the baselines, and 50M.
-2. Build [shifts](shifts.md#what-to-build).
+2. Build [shifts](shifts.md), which has been done since.
 3. Let the planner choose cells of about 16 when the bytes buy under 600 passes, and cut what a pass costs its owners and standbys. Then shrink the budget's fixed parts, which take 1.1 of 2.5 models.
 4. Steer the decay sooner. With few rows, the shipped rule left it at its least until a third of the passes were over. The twin's fixed decay of 5 gained 1.2 over one of 2 in the earlier study.
 

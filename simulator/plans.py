@@ -23,7 +23,7 @@ HOUR_S = 3600.0
 REGIONS = 4
 ROWS = 1000  # of the model's one matrix
 COARSE_BATCHES = 12
-SMALL_TURNS = Split(few_sites=1, few_turns=2, fewest_turns=2)  # small fleets take turns too
+SMALL_TURNS = Split(few_sites=1, few_turns=2, fewest_turns=2, shift_laps=12)  # small runs take turns and shifts too
 
 
 @dataclass(frozen=True)

@@ -156,3 +156,33 @@ def test_one_unmetered_site_on_a_quick_link_nearly_doubles_the_visits_within_the
     assert not with_hubs(1, billing="both").align.visits.hub_share
     with pytest.raises(BadInput, match="every site is unmetered"):
         with_hubs(128)
+
+
+def test_a_very_large_fleet_gets_cells_that_spend_its_bytes_in_the_same_hours():
+    chosen, stated = (plan_for(northwake(2000, turns="auto", cell_size=each)) for each in (None, 32))
+    assert len(stated.cells) == 62 and len(chosen.cells) <= 31
+    assert forecast(chosen).useful_bytes > 0.9 * forecast(plan_for(northwake(turns="auto"))).useful_bytes
+    assert forecast(chosen).useful_bytes > 1.5 * forecast(stated).useful_bytes
+
+
+def test_a_small_budget_gets_smaller_cells_and_so_more_passes():
+    chosen, stated = (plan_for(request(600, models=3, turns="whole", cell_size=each)) for each in (None, 32))
+    assert min(map(len, chosen.cells)) >= 16
+    assert chosen.align.passes(len(chosen.cells)) > 1.25 * stated.align.passes(len(stated.cells))
+
+
+@pytest.mark.parametrize("asked", [northwake(turns="auto"), request(300, turns="whole"), request(600, turns="sketch")])
+def test_other_fleets_keep_the_usual_cells(asked):
+    assert plan_for(asked).cells == asked.cells
+
+
+def test_many_sites_round_the_result_to_fewer_bits_and_a_small_budget_to_one_less():
+    asked = [(600, 5, "whole"), (600, 2.5, "whole"), (600, 5, "sketch"), (96, 5, "whole")]
+    plans = (plan_for(request(sites, models=models, turns=turns)) for sites, models, turns in asked)
+    assert [plan.align.sums.final_bits for plan in plans] == [6, 5, 8, 8]
+
+
+def test_cells_take_shifts_only_with_enough_cells_and_laps_and_no_parent():
+    asked = [(600, {}), (600, {"models": 3}), (600, {"parent": "last-month"}), (200, {})]
+    plans = (plan_for(request(sites, turns="whole", **changes)) for sites, changes in asked)
+    assert [bool(plan.align.visits.shift_cells) for plan in plans] == [True, False, False, False]

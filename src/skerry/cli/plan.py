@@ -101,7 +101,8 @@ def _bytes_rows(plan: Plan, expected: Forecast) -> list[tuple[str, ...]]:
     return [
         *(row(f"  {purpose}", amount_bytes) for purpose, amount_bytes in expected.bytes_by_purpose.items()),
         row(f"Expected, {expected.merge_share_of_bytes:.0%} of it in the merge", expected.sent_bytes),
-        row("  held back for repairs", slack_bytes, moves=False),
+        *([row("  of which gradients and changes", expected.useful_bytes)] if expected.useful_bytes else []),
+        row("  held back for repairs and latecomers", slack_bytes, moves=False),
         row("  held back for restarts, the result and the observer", expected.reserve_bytes, moves=False),
         row("  left unspent", expected.unspent_bytes, moves=False),
         *(row(label, amount_bytes, moves=False) for label, amount_bytes in unmetered.items() if amount_bytes),
@@ -130,6 +131,13 @@ def _predicts(plan: Plan) -> str:
         case None:
             found = "open, since no rows can be read here; `skerry doctor` shows what each site takes"
     return f"{found}. If that is wrong, state the task's CONTRACT"
+
+
+def _busy(expected: Forecast) -> str:
+    return (
+        f"a site sends for {expected.link_share:.1%} of the merge, and takes gradients for at most"
+        f" {expected.gradients_share:.1%}; it chooses its next rows in between"
+    )
 
 
 def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[str, str]]:
@@ -180,6 +188,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         *([("Gradient", gradient)] if gradient else []),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
         *([("", f"the average comes first, in {commit}")] if plan.align else []),
+        *([("Busy", _busy(expected))] if expected.useful_bytes else []),
         ("Exclusion", f"after {format_duration(silence_s)} of silence in the commit"),
         ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers{until_told}"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),

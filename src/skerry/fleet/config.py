@@ -139,7 +139,7 @@ class MergeTable(Table):
     # "lossless" gains about 0.03 point over 4 bits, for five times the commit's bytes. Choose it only where the average
     # must be that of the sites' unrounded weights. See journal/encodings.md.
     precision: Annotated[Precision, from_text(_parse_precision)] | None = None
-    cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
+    cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=96)
     grace_s: PositiveDuration | None = Field(None, alias="grace")
     linger_s: Duration | None = Field(None, alias="linger")
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import PLAN_FILE, Bundle
+from skerry.fleet.cells import deal
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_time, list_names
 from skerry.formats.migration import read_plan
@@ -213,6 +214,10 @@ def _in_effect(plan: Plan) -> dict[str, object]:
     """Settings that say what a plan does anyway. An upgrade may advise them, where a default has changed."""
     settings: dict[str, object] = {"align": False} if plan.align is None else {}
     settings |= {"least_rows": plan.training.least_rows}
+    if plan.cells == deal(
+        [site.region for site in plan.sites]
+    ):  # earlier releases recorded that size if none was stated
+        settings |= {"cell_size": None}
     if plan.align:
         settings |= {"turns": "whole" if plan.align.visits else "sketch" if plan.align.sums.laps else "none"}
     if plan.version < PLAN_VERSION:

@@ -21,7 +21,7 @@ from skerry.merge.visits.dealing import hub_copies
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
-from skerry.planning.visits import BLOCK_VALUES, VisitCosts
+from skerry.planning.visits import BLOCK_VALUES, VisitCosts, directions
 from skerry.tensors.correction import correction_bytes
 
 LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
@@ -194,7 +194,8 @@ def _schedule_visits(
     enough = [each for each in shared if laps_of(each) >= min(LEAST_VISITS, request.most_passes or LEAST_VISITS)]
     if not enough or costs.cells < 2:
         return None
-    laps = laps_of(visit := max(enough, key=lambda each: laps_of(each) * each.directions**DIRECTIONS_WORTH))
+    visit = max(enough, key=lambda each: laps_of(each) * directions(align.layout, each.cut) ** DIRECTIONS_WORTH)
+    laps = laps_of(visit)
     least_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
     usual_s = most_s - (0 if request.align_s else (1 - LEAST_TRAINING_SHARE - WHOLE_MERGE_SHARE) * request.duration_s)
     duration_s = min(most_s, max(min(usual_s, max(TIME_SLACK * least_s, SHORT_RUN_S)), least_s / filled_share(visit)))

@@ -1,6 +1,7 @@
 """What a plan should cost and how long it should take, if nothing fails."""
 
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
 
@@ -35,6 +36,9 @@ class Forecast:
     repair_bytes: int  # held back beyond the busiest site's merge
     reserve_bytes: int  # the margin, the last reserve and the observer's allowance
     unspent_bytes: int  # of that budget: neither planned nor held back
+    useful_bytes: int  # of whole passes: gradients and changes, without their packets
+    link_share: float  # of the merge, for which the mean site's uplink is busy
+    gradients_share: float  # and its machine at most takes gradients for whole passes
     model_time_s: float  # T: the time to send one model on the slowest uplink
     floor_s: float  # of the whole merge, as is the window
     window_s: float
@@ -70,6 +74,7 @@ def forecast(plan: Plan) -> Forecast:
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
     commit_window_s = costs.window_s(floor_s, plan.merge.pieces)
     held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes + plan.budget.seal_bytes
+    visits, window_s = plan.align and plan.align.visits, align_s + commit_window_s
     return Forecast(
         model_bytes=plan.layout.model_bytes,
         budget_bytes=budget_bytes,
@@ -81,9 +86,12 @@ def forecast(plan: Plan) -> Forecast:
         repair_bytes=held_bytes - busiest_bytes - align_bytes,
         reserve_bytes=reserve_bytes,
         unspent_bytes=max(0, budget_bytes - reserve_bytes - held_bytes - gossiped_bytes - upkeep_bytes),
+        useful_bytes=visits.laps * (visits.change_bytes + visits.gradient_bytes) if visits else 0,
+        link_share=merge_bytes / median(site.up_bytes_s for site in plan.sites) / window_s,
+        gradients_share=visits.laps * min(visits.gradient_s, visits.visit_s) / window_s if visits else 0.0,
         model_time_s=plan.layout.model_bytes / min(site.up_bytes_s for site in plan.sites),
         floor_s=floor_s + align_floor_s,
-        window_s=align_s + commit_window_s,
+        window_s=window_s,
         commit_floor_s=floor_s,
         commit_window_s=commit_window_s,
         disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),

@@ -14,6 +14,7 @@ from skerry.formats.plan import Kind, SitePlan, Withhold
 from skerry.formats.score import Metric
 
 USUAL_BUDGET_MODELS = 5
+MANY_SITES = 128  # whose cells make so many passes in turn that the average counts for little
 POOR_SHARE = 0.2  # of the sites: these may have less than the budget that the plan is made for
 
 
@@ -32,10 +33,12 @@ class Split:
     few_turns: int = 12
     fewest_turns: int = 3  # in a lap: two would not pay for their hand-overs
     correction_bits: float = 6.0  # on a usual budget
+    whole_correction_bits: float = 4.0  # after whole passes among many sites. Their result has `FINAL_EXTRA_BITS` more
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
     whole_gossip_share: float = 0.04  # in place of `gossip_share`, where whole passes follow
     visit_rows: int = 0  # the most that a member takes in a whole pass; 0 goes by the model's size
     shift_cells: int = 4  # the fewest that rotate at a time in whole passes; with 0, all do (journal/shifts.md)
+    shift_laps: int = 28  # the fewest with shifts. At 14, their fine changes would cost a sixth of the passes
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -77,13 +80,13 @@ class PlanRequest:
     align_s: float | None = None
     split: Split = Split()
     most_passes: int | None = None  # a simulation of faults needs few
-    cell_size: int = CELL_SIZE
+    cell_size: int | None = None
     grace_s: float | None = None
     linger_s: float | None = None
 
     @cached_property
     def cells(self) -> Cells:
-        return deal([site.region for site in self.sites], self.cell_size)
+        return deal([site.region for site in self.sites], self.cell_size or CELL_SIZE)
 
     @cached_property
     def usual_budget_bytes(self) -> int:
@@ -98,9 +101,11 @@ class PlanRequest:
 
     @property
     def correction_bits(self) -> float:
-        """One more for each doubling of the budget."""
+        """One more for each doubling of the budget. Each bit of the result costs whole passes 0.08 models."""
         models = self.usual_budget_bytes / self.layout.model_bytes
-        return self.split.correction_bits + round(math.log2(min(max(1.0, models / USUAL_BUDGET_MODELS), 8)), 1)
+        is_lean = self.turns == "whole" and len(self.sites) >= MANY_SITES
+        bits, least = (self.split.whole_correction_bits, 0.5) if is_lean else (self.split.correction_bits, 1.0)
+        return bits + round(math.log2(min(max(least, models / USUAL_BUDGET_MODELS), 8)), 1)
 
 
 def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> PlanRequest:
@@ -141,7 +146,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         align=fleet.merge.align,
         turns=fleet.merge.turns,
         align_s=fleet.merge.align_time.to_seconds(fleet.run.duration_s) if fleet.merge.align_time else None,
-        cell_size=fleet.merge.cell_size,
+        cell_size=fleet.merge.cell_size if "cell_size" in fleet.merge.model_fields_set else None,
         grace_s=fleet.merge.grace_s,
         linger_s=fleet.merge.linger_s,
     )

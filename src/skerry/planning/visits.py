@@ -10,7 +10,6 @@ from msgspec import UNSET
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import LINK_SHARE, VisitPlan
 from skerry.formats.whole import PaceSettings, WholeSettings
-from skerry.merge.visits import shifts
 from skerry.merge.visits.dealing import MOST_HUBS
 from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
@@ -47,6 +46,17 @@ USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so 
 BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 45))
 
 
+def directions(layout: Layout, cut: WholeSettings) -> float:
+    """How many a gradient's factors have for the mean weight, up to a constant."""
+    shapes = (shape for tensor in _moving(layout) for shape in block_shapes(tensor.shape, cut))
+    values = sum(tensor.size for tensor in _moving(layout))
+    return 1 + sum((rows * columns) ** 2 / (rows + columns) for rows, columns in shapes) / values
+
+
+def _moving(layout: Layout) -> list[TensorSpec]:
+    return [tensor for tensor in layout.own_tensors if tensor.moving and tensor.is_float]
+
+
 @dataclass(frozen=True)
 class VisitCosts:
     layout: Layout
@@ -58,27 +68,17 @@ class VisitCosts:
     hubs: tuple[float, ...] = ()  # the changes that each unmetered site can send in a visit
 
     @cached_property
-    def _tensors(self) -> list[TensorSpec]:
-        return [tensor for tensor in self.layout.own_tensors if tensor.moving and tensor.is_float]
-
-    @cached_property
     def _values(self) -> int:
-        return sum(tensor.size for tensor in self._tensors)
+        return sum(tensor.size for tensor in _moving(self.layout))
 
     @cached_property
     def _matrices(self) -> list[tuple[int, int]]:
         """The shapes of all blocks but those of vectors."""
-        return [shape for tensor in self._tensors for shape in block_shapes(tensor.shape, self.cut)]
+        return [shape for tensor in _moving(self.layout) for shape in block_shapes(tensor.shape, self.cut)]
 
     @property
     def blocks(self) -> int:
         return 1 + len(self._matrices)
-
-    @property
-    def directions(self) -> float:
-        """How many a gradient's factors have for the mean weight, up to a constant."""
-        counts = (rows * columns * rows * columns / (rows + columns) for rows, columns in self._matrices)
-        return 1 + sum(counts) / self._values
 
     @cached_property
     def payload_bytes(self) -> Payloads:
@@ -143,14 +143,14 @@ class VisitCosts:
 
     def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, request: PlanRequest) -> VisitPlan:
         """`work_s` is the least time for a gradient. Its rows may take a share of the time that is spare."""
-        least_s, rows = self.duration_s(work_s), request.split.visit_rows
-        rows = rows or max(USUAL_ROWS, self._values // VALUES_A_ROW)
+        least_s, split = self.duration_s(work_s), request.split
+        rows = split.visit_rows or max(USUAL_ROWS, self._values // VALUES_A_ROW)
         spare_s = max(0.0, duration_s / (laps * self.costs.cells) / self.delay(least_s) - least_s)
         gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
         visit_s = self.duration_s(min(gradient_s, max(work_s, ROW_S_A_VALUE * rows * self._values)))
         outage_s = min(self.outage_s or 0, spare_s * laps * self.costs.cells / 4)  # the average may wait four of them
         change_bytes, gradient_bytes, state_bytes, total_bytes = map(round, self.payload_bytes)
-        shift_cells = 0 if request.parent else request.split.shift_cells  # untried on a model that has much to forget
+        has_shifts = 0 < 2 * split.shift_cells <= self.costs.cells and laps >= split.shift_laps and not request.parent
         return VisitPlan(
             laps=laps,
             change_bytes=change_bytes,
@@ -165,8 +165,8 @@ class VisitCosts:
             settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
             absence_s=UNSET if request.grace_s else max(ABSENCE_SHARE * duration_s, outage_s),
             standby_bytes=total_bytes if self.is_standing else UNSET,
-            shift_cells=shift_cells if shifts.suits(shift_cells, self.costs.cells, laps) else UNSET,
             hub_share=self.hub_share or UNSET,
+            shift_cells=split.shift_cells if has_shifts else UNSET,
         )
 
     @property

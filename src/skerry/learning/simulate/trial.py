@@ -119,7 +119,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     gossip: Annotated[float, Meta(ge=0)] = 1.6  # the allowance on the wire, in models
     hours: Annotated[float, Meta(gt=0)] = 6.0  # that the run is planned for
     split: Split = Split()
-    cell_size: Count = CELL_SIZE
+    cell_size: Count | None = None  # None leaves it to the planner
     method: Literal["sketch", "whole", "none", "server"] = "sketch"  # a server averages all sites, once for each model
     planned_steps: Count | None = None  # the steps that gossip is planned for, if not `steps`
     core: bool = True
@@ -184,7 +184,11 @@ class Setup:
 
     @cached_property
     def trained_cells(self) -> Cells:
-        return self.cells if self.trained == self.trial.sites else deal([""] * self.trained, self.trial.cell_size)
+        return (
+            self.cells
+            if self.trained == self.trial.sites
+            else deal([""] * self.trained, self.trial.cell_size or CELL_SIZE)
+        )
 
     @property
     def unmoved(self) -> set[str]:
@@ -257,7 +261,7 @@ def following(real: RealRun) -> Trial:
         len(plan.sites),
         seed=plan.seed,
         init_from=str(parent or ""),
-        cell_size=real.fleet.merge.cell_size,
+        cell_size=min(map(len, plan.cells)),
         learning=plan.learning,
         align=Aligning(settings=plan.align.sums.settings) if plan.align else Aligning(on=False),
     )
@@ -291,9 +295,8 @@ def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
         most_passes=trial.align.most_passes,
         cell_size=trial.cell_size,
     )
-    costs = Costs.of(request.sites, request.cells, ROUND_TRIP_S, 0)
     if trial.budget:
-        plan = plan_for(request)
+        costs = Costs.of(request.sites, (plan := plan_for(request)).cells, ROUND_TRIP_S, 0)
         return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits, costs)
     gossip = plan_gossip(
         layout,
@@ -305,6 +308,7 @@ def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
         round_trip_s=0.01,
         up_bytes_s=1e7,
     )
+    costs = Costs.of(request.sites, request.cells, ROUND_TRIP_S, 0)
     allowance_bytes = trial.align.models * layout.model_bytes
     align = schedule_align(request, costs, int(allowance_bytes), 1e9) if allowance_bytes else None
     return Setup(trial, task, initial, gossip, request.cells, align, None, costs)

@@ -36,10 +36,6 @@ class Grain(NamedTuple):
 WIDE, JOINING, STAYING = Grain(1.0, 1.0), Grain(0.35, 2.6), Grain(1.18, 0.76)
 
 
-def suits(shift_cells: int, cells: int, laps: int) -> bool:
-    return 0 < 2 * shift_cells <= cells and laps >= FEWEST_LAPS * FEWEST_ROUNDS
-
-
 def following(plan: VisitPlan, baton: Baton) -> Baton:
     """For the next visit, if this one is over or was skipped."""
     course, cells = baton.course, len(baton.course.affords)
@@ -102,7 +98,7 @@ def longest_lap(plan: VisitPlan, course: Course) -> int:
 
 
 def _most_laps(plan: VisitPlan) -> int:
-    return min(MOST_LAPS, plan.laps // FEWEST_ROUNDS)
+    return min(MOST_LAPS, max(FEWEST_LAPS, plan.laps // FEWEST_ROUNDS))
 
 
 def _due(course: Course, rota: Rota) -> list[int]:

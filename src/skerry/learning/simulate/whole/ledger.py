@@ -46,14 +46,17 @@ class Ledger:
         self._states[lot.parts] = keepers, state_bytes
 
     def keep_views(
-        self, lot: Lot, keepers: Sequence[int], cell: int, members: Collection[int], change_bytes: int
+        self, lot: Lot, keepers: Sequence[int], cell: int, members: Collection[int], change_bytes: int, usual_bytes: int
     ) -> None:
-        """A keeper from another cell fetches what it has missed of the view. An owner dials the members."""
+        """A keeper from another cell fetches what it has missed of the view. An owner dials the members.
+
+        `usual_bytes` is the size of a change without shifts, by which that of a whole view goes.
+        """
         seen = self._changes[lot.parts, cell]
         for site in keepers:
             if site not in members:
                 missed = min(CHANGES_KEPT + 1, seen[None] - seen[site])
-                self.send("state", max(members, key=self.left), site, missed * change_bytes)
+                self.send("state", max(members, key=self.left), site, missed * usual_bytes)
                 self.send("down", keepers[0], site, change_bytes)
         if keepers[0] not in members and (self._costs.sites > KEPT_CONNECTIONS or not seen[keepers[0]]):
             for site in members:

@@ -110,14 +110,9 @@ class _Run:
         """Returns False once there are no more."""
         plan, ledger, sizes = self._plan, self._ledger, self._sizes
         self._baton = shifts.following(plan, replace(self._baton, course=self.course))
-        self.course, dealer = (
-            self._baton.course,
-            dataclasses.replace(self._dealer, plan=shifts.sized(plan, self._baton)),
-        )
-        cell, furthest = (
-            cell_of(self._baton.number, len(self._cells)),
-            max(self.course.progress, self.steering.furthest),
-        )
+        self.course, cell = self._baton.course, cell_of(self._baton.number, len(self._cells))
+        dealer = dataclasses.replace(self._dealer, plan=shifts.sized(plan, self._baton))
+        furthest = max(self.course.progress, self.steering.furthest)
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > furthest)
         away = self._outage.away(self.course.progress)
         spares = {site: ledger.left(site) for site in alive if site in self._readings and site not in away}
@@ -175,7 +170,7 @@ class _Run:
 
     def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""
-        ledger, coarseness = self._ledger, shifts.grain(self._baton).coarseness
+        ledger, (coarseness, size) = self._ledger, shifts.grain(self._baton)
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost, coarseness)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
@@ -195,7 +190,7 @@ class _Run:
                 lot.owners[: 1 + self._plan.is_standing],
             )
             ledger.spread(lot, senders, change_bytes, owed_bytes(self._plan, share))
-            ledger.keep_views(lot, keepers, cell, senders, change_bytes)
+            ledger.keep_views(lot, keepers, cell, senders, change_bytes, round(change_bytes / size))
             ledger.keep_state(lot, keepers, sum(stepped[b][1] for b in blocks), round(share * self._plan.total_bytes))
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
