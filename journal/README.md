@@ -730,3 +730,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 ## Bugs and decisions of 0.14.0
 
 - [The bytes that carry a gradient or its change](useful-bytes.md)
+- [Ranges are frozen before the run](frozen-ranges.md)

@@ -34,7 +34,6 @@ MAY_WATCH = {
     "tasks/loading.py": "`heldout` may take an argument",
     "trainer/feed.py": "it reads the arguments of torch's DataLoader",
     "trainer/shadows.py": "it follows a loop's copies of the weights",
-    "tasks/scaling/targets.py": "it still finds the targets of a last layer, until ranges are stated",
     "learning/personal/codes.py": "it finds a model's codes, for the stand-ins that guard a site's own model",
 }
 CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in the journal what could not be deleted
@@ -55,7 +54,7 @@ CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in t
     "report": 700,
     "storage": 700,
     "tasks": 6200,
-    "tasks/checks": 700,
+    "tasks/checks": 900,
     "tensors": 2200,
     "trainer": 6400,
     "validation": 1900,

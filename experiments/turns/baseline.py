@@ -18,7 +18,6 @@ torch.set_num_threads(1)
 task, seed = load_task(f"skerry.tasks.{sys.argv[1]}"), int(sys.argv[2])
 model, sites = initial_model(task, seed), [task.site_data(SiteInfo(i, SITES, "", "", seed)) for i in range(SITES)]
 pool, heldout = Pool(sites, task.objective(model, sites[0])), task.heldout(FleetInfo(SITES, seed))
-pool.measure_scales(model, BATCH_ROWS)
 trainer = PooledTrainer(task, model, pool, Setting("adamw", 0.002, 1e-4, adjusted=True), BATCH_ROWS, seed)
 for step in range(1, STEPS + 1):
     trainer.step(min(1.0, (1 - step / STEPS) / 0.4))

@@ -7,14 +7,26 @@ if TYPE_CHECKING:
     from skerry.data.rows import read_rows
     from skerry.formats.roles import Weights
     from skerry.tasks.contract import Classes, Contract, Flags, Other, Quantities
-    from skerry.tasks.scaling.standardized import Standardized
+    from skerry.tasks.scaling.standardized import Standardized, clamped
     from skerry.trainer.joining import join
     from skerry.trainer.run import Run
 
-__all__ = ["Classes", "Contract", "Flags", "Other", "Quantities", "Run", "Standardized", "Weights", "join", "read_rows"]
+__all__ = [
+    "Classes",
+    "Contract",
+    "Flags",
+    "Other",
+    "Quantities",
+    "Run",
+    "Standardized",
+    "Weights",
+    "clamped",
+    "join",
+    "read_rows",
+]
 
 _HOMES = {"Run": "skerry.trainer.run", "join": "skerry.trainer.joining", "read_rows": "skerry.data.rows"}
-_HOMES["Standardized"] = "skerry.tasks.scaling.standardized"
+_HOMES["Standardized"] = _HOMES["clamped"] = "skerry.tasks.scaling.standardized"
 _HOMES["Weights"] = "skerry.formats.roles"
 _HOMES |= dict.fromkeys(["Classes", "Contract", "Flags", "Other", "Quantities"], "skerry.tasks.contract")
 

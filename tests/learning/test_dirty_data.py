@@ -8,11 +8,12 @@ import pytest
 import torch
 from torch import nn
 
+import skerry
 from skerry.errors import BadInput
 from skerry.learning.simulate import trial as trials
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.training import average, train
-from skerry.tasks.data_check import code_problem, far_targets
+from skerry.tasks.data_check import far_targets
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_tensors, restore
 
@@ -84,6 +85,7 @@ class Case(NamedTuple):
     target_range: object = None
     refusal: str = ""  # before the run; with `target_range`, if that is left out
     excluded: tuple = ()
+    widened: tuple = ()  # a column whose far values are real, and its range
 
 
 IN_KW, NO_RANGE = ((-50, 5000),), r"target_range = \[low, high\]"
@@ -93,11 +95,11 @@ CASES = {
     "a far code in 2%": Case(coded(-9999, 0.02)),
     "a near code in a tenth": Case(coded(999, 0.1)),
     "a near code in most rows": Case(coded(9999, 0.8, column=RPM)),
-    "a far code in a fifth": Case(coded(-9999, 0.2), refusal="feature 0 is -9999"),
-    "a far code in most rows": Case(coded(-9999, 0.8), refusal="feature 0 is -9999"),
+    "a far code in a fifth": Case(coded(-9999, 0.2)),
+    "a far code in most rows": Case(coded(-9999, 0.8)),
     "spikes": Case(spikes),
-    "rare real set points": Case(set_points([0.02] * 4)),
-    "more set points at one site": Case(set_points([0.02, 0.02, 0.02, 0.08])),
+    "rare real set points": Case(set_points([0.02] * 4), widened=(SET_POINT, (300, 3610))),
+    "more set points at one site": Case(set_points([0.02, 0.02, 0.02, 0.08]), widened=(SET_POINT, (300, 3610))),
     "rare real targets": Case(stops, "any", NO_RANGE),
     "a code in the targets": Case(faulty_targets(lambda: -9999, 0.2), IN_KW, NO_RANGE),
     "faulty targets in 4%": Case(faulty_targets(counter_resets, 0.04), IN_KW, NO_RANGE),
@@ -118,8 +120,8 @@ def drawn(case, site, seed=0):
         return case.rows(site)
 
 
-def task_of(case, target_range):
-    hooks = SimpleNamespace(__file__="task.py", build_model=build_model, site_data=lambda site: drawn(case, site.index))
+def task_of(case, target_range, build=build_model):
+    hooks = SimpleNamespace(__file__="task.py", build_model=build, site_data=lambda site: drawn(case, site.index))
     task = Task("task.py", hooks, False)
     task.targets.real = target_range
     return task
@@ -138,17 +140,27 @@ def r2(predict, x, y):
 
 
 def shipped(case, monkeypatch, **settings):
-    """A plain model with the average's weights, and the sites that were left out of it."""
-    monkeypatch.setattr(trials, "load_task", lambda _: task_of(case, case.target_range))
-    setup = trials.set_up(
-        trials.Trial(sites=SITES, steps=STEPS, gossip=60, align=trials.Aligning(on=False), **settings)
+    """A model with the average's weights, and the sites that were left out. A printed line is added to the task."""
+    trial, build = (
+        trials.Trial(sites=SITES, steps=STEPS, gossip=60, align=trials.Aligning(on=False), **settings),
+        build_model,
     )
+    monkeypatch.setattr(trials, "load_task", lambda _: task_of(case, case.target_range, build))
+    try:
+        setup = trials.set_up(trial)
+    except BadInput as refusal:
+        ranges = eval(str(refusal).rpartition("skerry.Standardized")[2].replace("(model, ", "dict("))
+        ranges["features"] = [
+            case.widened[1] if case.widened[:1] == (at,) else x for at, x in enumerate(ranges["features"])
+        ]
+        build = lambda: skerry.Standardized(build_model(), **ranges)  # noqa: E731
+        setup = trials.set_up(trial)
     with Fleet(setup) as fleet:
         train(fleet)
         load_tensors(setup.initial, average(fleet))
-        refusals = fleet.each_site(lambda site: site.mixer.scales.refusal)
+        refusals = fleet.each_site(lambda site: site.refusal)
     restore(setup.initial)
-    (model := build_model()).load_state_dict(setup.initial.state_dict())
+    (model := build()).load_state_dict(setup.initial.state_dict())
     return model, tuple(site for site, refusal in enumerate(refusals) if refusal)
 
 
@@ -181,15 +193,9 @@ def refusal_of(case, target_range):
     for far in (far_targets(task, data) for data in sites):
         if far.far_rows:
             raise far.refusal("a site")
-    if all(problems := [code_problem(task, build_model(), data, "a site") for data in sites]):
-        raise BadInput(problems[0])
 
 
-BLUNT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scale suits both the code and the readings")
-MISSED = ("a near code in most rows", "a dead sensor that matters little")
-
-
-@pytest.mark.parametrize("name", [pytest.param(name, marks=[BLUNT] * (name in MISSED)) for name in CASES])
+@pytest.mark.parametrize("name", CASES)
 def test_a_fleet_is_refused_or_ships_a_model_within_two_points_of_centralized_training(name, monkeypatch):
     if (case := CASES[name]).refusal:
         with pytest.raises(BadInput, match=case.refusal):
@@ -203,7 +209,7 @@ def test_a_fleet_is_refused_or_ships_a_model_within_two_points_of_centralized_tr
 
 
 def test_a_dead_sensor_at_one_site_costs_the_rows_without_its_code_nothing(monkeypatch):
-    assert r2(shipped(CASES[MISSED[1]], monkeypatch)[0], *pooled(CASES["sound"], 1)) > 98
+    assert r2(shipped(CASES["a dead sensor that matters little"], monkeypatch)[0], *pooled(CASES["sound"], 1)) > 98
 
 
 def huge_spikes(site):

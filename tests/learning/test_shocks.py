@@ -13,15 +13,15 @@ def clipped(shocks, length, *, is_far):
 
 
 def test_only_a_far_batch_is_clipped_and_no_number_of_them_raises_the_limit():
-    shocks = Shocks()
+    shocks = Shocks(torch.nn.Identity())
     clipped(shocks, 1e9, is_far=True)
     assert clipped(shocks, 100, is_far=False) == 100
-    (resumed := Shocks()).load_state_dict(shocks.state_dict())
+    (resumed := Shocks(torch.nn.Identity())).load_state_dict(shocks.state_dict())
     assert [clipped(resumed, 1e9, is_far=True) for _ in range(100)] == pytest.approx([800] * 100)
     assert clipped(resumed, 1e9, is_far=False) == 1e9
 
 
 def test_a_large_loss_is_not_held_back_for_good_where_every_batch_has_a_far_value():
-    shocks = Shocks()
+    shocks = Shocks(torch.nn.Identity())
     lengths = [clipped(shocks, 100, is_far=True) for _ in range(250)]
     assert lengths[0] == pytest.approx(1) and lengths[-1] == 100

@@ -1,16 +1,8 @@
-"""A restart neither lets in readings that nobody has judged, nor keeps out those that have been mended."""
-
-import asyncio
+"""A site whose readings are out of range takes no step until they are mended."""
 
 import pytest
-import torch
 
 from skerry.daemon.checkpoints import Checkpoints
-from skerry.formats.manifest import Flaw
-from skerry.learning.statistics.scales import LEAST_BATCHES
-from skerry.trainer.initial import build_model, initial_weights, site_task
-from skerry.trainer.trainee import Trainee
-from tests.daemon.test_own_disk import learner_of
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.rehearsal.test_raw_units import TASK
 from tests.trainer.sites import wait_until
@@ -47,57 +39,63 @@ def excluded_at_the_finish(project):
     return {entry["site"]: entry["reason"] for entry in manifest["excluded"]}
 
 
-def restarted_after_its_refusal(run, *, is_mended):
-    """Returns the steps that it resumed from."""
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_site_in_another_unit_is_named_and_trains_only_after_a_restart_on_mended_data(run, is_mended):
     for name in SITES:
         run.start(name)
-    wait_until(lambda: (label := last_label(run, "north")) and label.refused, "the refusal")
-    run.stop("north")
+    run.await_event("north", "trainer_failed")
+    problem = run.events("north", "trainer_failed")[0]["problem"]
+    assert "most of feature 0 is out of range" in problem and "features=" not in problem
+    assert not last_label(run, "north")
     if is_mended:
+        run.stop("north")
         (run.folder / "mended").touch()
-    run.start("north")
-    run.await_event("north", "resumed")
-    resumed = run.events("north", "resumed")[-1]
-    assert resumed["is_refused"]
-    return resumed["steps"]
+        run.start("north")
+    for name in SITES[not is_mended :]:
+        wait_until(lambda name=name: (label := last_label(run, name)) and label.steps and not label.behind, "steps")
+    excluded = excluded_at_the_finish(run)
+    assert not excluded if is_mended else list(excluded) == ["north"] and "do not suit" in excluded["north"]
 
 
-def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart_on_mended_data(run):
-    restarted_after_its_refusal(run, is_mended=True)
-    run.await_event("north", "started_over")
+UNREADABLE_AT_FIRST = """
+def site_data(site):
+    open({marker!r})
+    x, y = rows(site.index, 0)
+    return x * (1000 if site.name == "north" else 1), y
 
-    def is_judged():
-        is_new = run.events("north", "checkpoint")[-1]["time"] > run.events("north", "started_over")[0]["time"]
-        label = last_label(run, "north")  # only now, or it might be older than that event
-        return is_new and label.steps and not label.doubted and (label.refused or not label.behind)
-
-    wait_until(is_judged, "a new verdict")
-    wait_until(lambda: "far from" not in str(run.status("north")["trainer"]["problem"]), "a true status")
-    assert not excluded_at_the_finish(run)
+del heldout
+"""
 
 
-def test_a_site_whose_readings_are_still_far_keeps_its_steps_and_its_refusal(run):
-    steps = restarted_after_its_refusal(run, is_mended=False)
-    wait_until(lambda: (label := last_label(run, "north")) and label.steps > steps + 2 * LEAST_BATCHES, "more steps")
-    assert not run.events("north", "started_over") and last_label(run, "north").refused
-    assert "far from" in run.status("north")["trainer"]["problem"]
-    assert list(excluded_at_the_finish(run)) == ["north"]
+def test_the_observers_doctor_prints_ranges_for_rows_that_plan_cannot_read(project):
+    (task := project.folder / "task.py").write_text(
+        TASK + UNREADABLE_AT_FIRST.format(marker=str(project.folder / "rows"))
+    )
+    project.set(start="in 1 h", duration="1 h")
+    project.provision()
+    (project.folder / "rows").touch()
+    for name in SITES:
+        project.start(name)
+    for name in SITES:
+        project.await_event(name, "trainer_failed")
+    report = skerry_json("doctor", project.observer, status=1)
+    [detail] = (each["detail"] for each in report["checks"] if each["check"] == "ranges")
+    assert "Check the units at north," in detail and "3 of the 4 sites" in detail
+    line = detail.rpartition("End build_model with: ")[2]
+    ranges = eval(line.replace("return skerry.Standardized(model, ", "dict("))
+    assert ranges["features"][0] == pytest.approx((1000, 2100), abs=150) and len(ranges["targets"]) == 1
 
-
-@pytest.mark.parametrize("steps", [8, 40])
-def test_no_checkpoint_passes_for_sound_with_raw_readings_that_nobody_has_judged(run, steps):
-    """A trainer that is restarted while it is cut off writes none at the cutoff."""
-    bundle = run.bundle("north")
-    bundle.state_dir.mkdir()
-    model = build_model(bundle, site_task(bundle))
-    trainee = Trainee(bundle.plan, model, torch.optim.SGD(model.parameters()), 400, {}, lambda: initial_weights(bundle))
-    trainee.mixer.resume(0.0)
-    for trainee.steps in range(1, steps + 1):
-        model(1e6 + 1e5 * torch.randn(32, 3))
-        trainee.mixer.after_step(trainee.steps / 1000)
-    Checkpoints.of(bundle).write(trainee.capture(steps / 1000))
-    trained = asyncio.run(learner_of(bundle).freeze())
-    assert trained.flaw is Flaw.UNJUDGED and "never compared" in trained.doubt
+    for name in SITES:
+        project.stop(name)
+    task.write_text(
+        f"{task.read_text()}\nimport skerry\nplain = build_model\ndef build_model():\n model = plain()\n {line}"
+    )
+    project.set(name="with ranges", start="in 1 s")
+    project.provision()
+    for name in SITES:
+        project.start(name)
+    for name in SITES[1:]:
+        wait_until(lambda name=name: project.status(name)["trainer"]["steps"], "steps")
 
 
 FAULTS_AFTER_PROVISIONING = """
@@ -159,6 +157,5 @@ def test_no_early_finish_leaves_sound_sites_without_a_model(project):
     wait_until(lambda: "has trained yet" in skerry("finish", project.observer, "--anyway", status=2), "the start")
     gate.unlink()
     wait_until(lambda: all(project.status(name)["trainer"]["steps"] for name in SITES), "steps")
-    assert "--anyway" in skerry("finish", project.observer, status=2)
-    skerry("finish", project.observer, "--anyway")
+    skerry("finish", project.observer)
     assert not excluded_at_the_finish(project)

@@ -16,7 +16,6 @@ from skerry.daemon.learner import FolderLearner
 from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.statistics.scales import UNJUDGED
 from skerry.ops.salvage import plan_salvage
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.files import read_manifest, write_state
@@ -28,6 +27,8 @@ from skerry.verify.use import notes
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_pinning import edit, pass_time, start_node  # noqa: F401
 from tests.trainer.sites import wait_until
+
+UNJUDGED = "its readings are in raw units, and it never compared them with another site's"  # up to 0.13.0
 
 
 def salvage(project, *options, start="in 1 h", status=0):

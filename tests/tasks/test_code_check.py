@@ -1,13 +1,10 @@
-"""A code that would blind its feature is refused before the run, and no other is."""
+"""A far code that reaches a layer is refused before the run."""
 
 import pytest
 
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
-from skerry.rehearsal.pooled import Pool
-from skerry.tasks.conversion import scalers_of
-from skerry.tasks.loading import fleets_site, fleets_task
-from skerry.tasks.model import describe_run, fleets_model
+from skerry.tasks.model import describe_run
 from tests.contracts import stating
 from tests.fleets import write_fleet
 
@@ -29,15 +26,6 @@ def site_data(site):
     is_coded = (torch.rand(1000, 3, generator=random) < {share}) & torch.tensor([False, True, True])
     return x.masked_fill(is_coded & (site.index < {sites}), {code}), x.sum(1, keepdim=True)
 """
-MASKED_LOSS = """
-import skerry
-CONTRACT = skerry.Contract(skerry.Other())
-
-def loss(model, batch):
-    x, y = batch
-    known = (x != -9999).all(1)
-    return nn.functional.mse_loss(model(x)[known], y[known])
-"""
 
 
 def described(folder, code=-9999, share=0.2, mask="x", sites=4, more="", **training):
@@ -51,30 +39,31 @@ def described(folder, code=-9999, share=0.2, mask="x", sites=4, more="", **train
         ({}, 1),
         ({"share": 0.7}, 1),
         ({"code": 999, "share": 0.9}, 1),
+        ({"code": 999}, 1),
+        ({"code": 20_000}, 1),
+        ({"share": 0.01}, 1),
         ({"mask": "x.masked_fill((x == -9999) & (torch.arange(3) == 1), 0)"}, 2),
     ],
 )
 def test_a_far_code_that_reaches_a_layer_is_refused_with_its_column_and_the_remedy(tmp_path, case, column):
-    with pytest.raises(BadInput, match=rf"feature {column} is (-?9+) in many rows.*missing_values=\[\1\]"):
+    with pytest.raises(
+        BadInput, match=rf"feature {column} has far values.*missing_values.*Standardized\(model, features=\["
+    ):
         described(tmp_path, **case)
 
 
 @pytest.mark.parametrize(
     "case",
     [
-        {"code": 999},
-        {"code": 999, "share": 0.5},
         {"mask": "x.asinh()"},
-        {"share": 0.005},
-        {"sites": 1},
-        {"more": MASKED_LOSS},
+        {"share": 0.001},
         {"standardize": False},
         {"mask": "torch.where(x == -9999, 0, x)"},
         {"mask": "x.clamp(min=0)"},
         {"mask": "torch.from_numpy(np.maximum(x.detach().numpy(), 0))"},
     ],
 )
-def test_a_near_rare_or_masked_code_and_one_sites_dead_sensor_are_accepted(tmp_path, case):
+def test_a_rare_or_masked_code_is_accepted(tmp_path, case):
     assert described(tmp_path, **case)[0].size
 
 
@@ -84,24 +73,17 @@ def test_the_remedy_settles_it_for_a_site_that_reads_files(tmp_path):
     reading = f"from skerry import read_rows\ndef site_data(site): return read_rows({str(file)!r}, label='power', {{}})"
     model = "\ndef build_model(): return nn.Sequential(nn.Linear(2, 8), nn.ReLU(), nn.Linear(8, 1))"
     options = f"features=['wind', 'pitch'], regression=True, cache={str(tmp_path / 'cache')!r}"
-    with pytest.raises(BadInput, match="the feature wind is -9999") as refusal:
+    with pytest.raises(BadInput, match="the feature wind has far values, such as -9999"):
         described(tmp_path, more=reading.format(options) + model)
-    remedy = str(refusal.value).partition("Pass ")[2].partition(" to read_rows")[0]
+    remedy = 'missing_values=[-9999], missing="drop"'
     assert described(tmp_path, more=reading.format(f"{options}, {remedy}") + model)[0].size
 
 
-def test_one_sites_dead_sensor_does_not_blind_the_baseline(tmp_path):
-    described(tmp_path, share=0.6, sites=1)
-    task = fleets_task(fleet := load_fleet(tmp_path / "fleet.toml"))
-    model, sites = fleets_model(fleet, task), [task.site_data(fleets_site(fleet, index)) for index in range(4)]
-    Pool(sites, task.objective(model, sites[0])).measure_scales(model, 32)
-    [inputs] = (each for each in scalers_of(model) if not each.scaling.outputs)
-    assert inputs.fitting.mass.all() and inputs.values[1].max() < 100 and inputs.values[0].min() > 0
-
-
-@pytest.mark.parametrize("reading", [20_000, 30_000])
-def test_a_far_reading_that_is_no_usual_error_code_may_be_a_cap_or_a_timeout(tmp_path, reading):
-    assert described(tmp_path, code=reading)[0].size
+def test_sites_that_are_kept_however_far_need_a_clamp(tmp_path):
+    with pytest.raises(BadInput, match="keep_outliers needs a model that clamps"):
+        described(tmp_path, share=0, keep_outliers=["site-0"])
+    clamps = "import skerry\nplain = build_model\ndef build_model(): return skerry.Standardized(plain(), [(0, 16)], 1)"
+    assert described(tmp_path, share=0.7, sites=1, more=clamps, keep_outliers=["site-0"])[0].size
 
 
 WINDOWS = """
@@ -135,7 +117,7 @@ FIRST_MASKED = "x.masked_fill((x == -9999) & torch.tensor([[True], [False]]), 0)
     ("case", "feature"), [({}, 0), ({"coded": (False, True)}, 1), ({"coded": (True, True), "mask": FIRST_MASKED}, 1)]
 )
 def test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read(tmp_path, case, feature):
-    with pytest.raises(BadInput, match=f"feature {feature} is -9999"):
+    with pytest.raises(BadInput, match=f"feature {feature} has far values"):
         described(tmp_path, more=windows(**case))
 
 
@@ -144,15 +126,13 @@ def test_a_convolution_that_masks_its_code_is_accepted(tmp_path):
 
 
 def test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own(tmp_path):
-    with pytest.raises(BadInput, match="feature 0 is -9999"):
+    with pytest.raises(BadInput, match=r"cannot scale the layer 0.*far values of feature 0"):
         described(tmp_path, more=windows("nn.Sequential(Last(2, 8, 3)"))
 
 
 def test_a_tasks_loss_that_masks_as_an_own_loop_does_settles_it(tmp_path):
-    with pytest.raises(BadInput, match="If your own loop masks it"):
-        described(tmp_path)
     loss = (
-        stating("Other()")
+        stating("Quantities()", "split=lambda batch: (batch[0].clamp(min=0), batch[1])")
         + "def loss(model, batch): return nn.functional.mse_loss(model(batch[0].clamp(min=0)), batch[1])"
     )
     assert described(tmp_path, more=loss)[0].size

@@ -16,7 +16,7 @@ from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Inheritance, Taught
-from skerry.tasks.conversion import measure_scales, readings_of
+from skerry.tasks.conversion import is_scaled
 from skerry.tasks.data_check import loss_note
 from skerry.tasks.fit import check_fit
 from skerry.tasks.model import describe_run, initial_model
@@ -304,10 +304,7 @@ def build_model(): return nn.Sequential(nn.Linear(4, 2))
 def loss(model, batch): return F.cross_entropy(model(batch[0]) - 30.0 * F.one_hot(batch[1], 2), batch[1])
 """
     task = task_with(tmp_path, text + stating("Classes()"))
-    model, rows = initial_model(task, 0), task.site_data(SITE)
-    before = model(rows.features).detach()
-    measure_scales(model, task.loss, [(rows.features, rows.labels)] * 3)
-    torch.testing.assert_close(model(rows.features).detach(), before, rtol=0, atol=0.5)
+    assert not is_scaled(initial_model(task, 0))
 
 
 def test_a_site_takes_neither_a_missing_target_nor_a_weight_for_a_far_reading(tmp_path, monkeypatch):
@@ -320,9 +317,8 @@ def site_data(site): return X, X[:, :2].masked_fill(X[:, 2:] > 0.8, -9999), 1 + 
     site = LoneSite(tmp_path, monkeypatch, path, steps=100)
     monkeypatch.setattr(jobs, "build_model", lambda *_: model)
     model, site.stop_at = build_model(site.bundle, site_task(site.bundle)), 20
-    readings = readings_of(model)
     assert jobs.run_job("train", site.bundle) is None
-    assert {place: each.had_far.any() for place, each in readings.columns.items()} == {-2: False, -1: False}
+    assert not is_scaled(model) and not site.statuses[-1].data_notes
 
 
 def test_a_site_is_refused_if_its_shares_would_train_as_the_flags_that_plan_saw_elsewhere(tmp_path):

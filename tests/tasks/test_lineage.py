@@ -12,7 +12,7 @@ import skerry
 from skerry.errors import BadInput
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Manifest
-from skerry.tasks.conversion import convert, measure_scales
+from skerry.tasks.conversion import convert
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import (
     _described,
@@ -76,9 +76,8 @@ def months(tmp_path):
         return Task("task.py", SimpleNamespace(__file__="task.py", build_model=build, site_data=site_data), False)
 
     def run(march, april, *, has_facts=True):
-        model, (x, y) = initial_model(march, 0), march.site_data(SITE).take(torch.arange(256))
+        model = initial_model(march, 0)
         layout = _described(march, model, None)[0]
-        measure_scales(model.train(), lambda model, _: nn.functional.mse_loss(model(x), y.view(len(y), -1)), [0])
         state, scales = fold(layout, state_of(model))
         blank = dict.fromkeys(["parent", "bits"]) | dict.fromkeys(["plan", "initial_digest", "model_digest"], "")
         form = layout.form if has_facts else Form()
@@ -152,7 +151,7 @@ REFUSED = {
     "a wider first tower": ({"build": lambda: two_towers(4)}, {"build": lambda: two_towers(6)}, "cannot be placed"),
     "windows that the task flattens": (
         *({"build": lambda x=x: flat(len(x)), "features": x, "change": nn.Flatten()} for x in (OLD, LAST)),
-        "readings unlike those that it knew",
+        "the parent would misread it",
     ),
 }
 

@@ -1,9 +1,7 @@
 """`init_from` goes on from what its file computes, also once that was saved again or the model has grown."""
 
-import math
 from contextlib import nullcontext
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 import torch
@@ -14,15 +12,14 @@ from skerry.data.batches import Rows
 from skerry.errors import BadInput
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
-from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks.conversion import is_scaled, measure_scales, readings_of
+from skerry.tasks.checks.readings import site_refusal
+from skerry.tasks.conversion import is_scaled
 from skerry.tasks.lineage import parent
 from skerry.tasks.loading import Task
 from skerry.tasks.model import _described, initial_model, layout_of, parent_of, restore, state_of
-from skerry.tasks.scaling.units import are_stale, in_parents_units
+from skerry.tasks.ranges.measuring import sampled
 from skerry.tensors.scales import fold
-from skerry.trainer.proof import is_better_unscaled, sampled
-from tests.tasks.test_scaling import converted, rows, train, worst_r2
+from tests.tasks.test_scaling import planned, rows, train, worst_r2
 
 
 def flat_rows(count, seed, sensors=4, targets=2):
@@ -47,7 +44,10 @@ def task_of(sensors=4, targets=2, has_rows=True):
 @pytest.fixture(scope="module")
 def trained(tmp_path_factory):
     torch.manual_seed(0)
-    model, path = train(converted(net()), data=flat_rows), tmp_path_factory.mktemp("parent") / "start.safetensors"
+    model, path = (
+        train(planned(net, flat_rows), data=flat_rows),
+        tmp_path_factory.mktemp("parent") / "start.safetensors",
+    )
     scales = fold(layout_of(model), state_of(model))[1]
     restore(model)
     save_file(model.state_dict(), path)
@@ -60,9 +60,9 @@ def trained(tmp_path_factory):
 @pytest.mark.parametrize("has_manifest", [True, False])
 @pytest.mark.parametrize(("sensors", "targets"), [(4, 2), (5, 2), (5, 3)])
 def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatch, has_manifest, sensors, targets):
-    if has_manifest:  # and then no rows are needed
+    if has_manifest:  # and then only new columns need rows
         monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
-    model = initial_model(task_of(sensors, targets, has_rows=not has_manifest), 0, trained.path)
+    model = initial_model(task_of(sensors, targets, has_rows=not has_manifest or sensors > 4), 0, trained.path)
     x, y = flat_rows(500, 999, sensors, targets)
     assert worst_r2(model(x)[:, :2], trained.model(x[:, :4]).detach()) > 0.9999
     assert max(weights.abs().max() for weights in model.parameters()) < 3
@@ -78,8 +78,9 @@ def test_a_file_without_scales_stays_in_its_units_where_no_rows_can_be_read(trai
 
 def test_and_a_site_then_refuses_to_ruin_it(trained):
     model, task, data = initial_model(task_of(has_rows=False), 0, trained.path), task_of(), Rows(*flat_rows(2000, 0))
-    with pytest.raises(BadInput, match="the parent's layers got no scales"):
-        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
+    assert "skerry cannot scale the layer 0" in str(
+        site_refusal(model, task.objective(model, data), sampled(data), "a")
+    )
 
 
 class Grouped(nn.Sequential):
@@ -117,8 +118,7 @@ def test_all_sites_refuse_alike_however_few_faults_they_have(tmp_path, mean, fau
     save_file(old.state_dict(), path := tmp_path / "old.safetensors")
     (task := task_of(has_rows=False))._module.build_model = build
     model = initial_model(task, 0, path)
-    with pytest.raises(BadInput, match="the parent's layers got no scales") if mean > 6 else nullcontext():
-        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
+    assert bool(site_refusal(model, task.objective(model, data), sampled(data), "a")) == (mean > 6)
 
 
 @pytest.mark.parametrize("has_manifest", [True, False])
@@ -129,7 +129,6 @@ def test_a_layer_that_was_frozen_for_a_month_still_reads_as_it_did(trained, monk
     june = vars(trained.manifest) | {"form": layout.form, "scales": {x.name: x.given for x in layout.scalings}}
     monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(**june))
     model, data = initial_model(task_of(has_rows=not has_manifest), 0, trained.path), Rows(*flat_rows(2000, 0))
-    measure_scales(model.train(), task_of().objective(model, data).loss, sampled(data)[:32])
     assert is_scaled(model) and worst_r2(model(data.features), trained.model(data.features).detach()) > 0.99
 
 
@@ -141,98 +140,25 @@ def test_what_starts_anew_is_named_and_another_models_file_is_refused(trained):
         parent_of(nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 2)), trained.path)
 
 
-@pytest.mark.parametrize("spreads", [20, 50, 500])
-def test_a_sensor_that_is_stuck_since_the_parent_gets_no_task_refused_and_is_named(trained, monkeypatch, spreads):
-    monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
-    task, (x, y) = task_of(), flat_rows(2000, 0)
-    mean, spread = (each[3] for name, scales in trained.scales.items() if "inputs" in name for each in scales)
-    x[:, 3], model = mean + spreads * spread, initial_model(task, 0, trained.path)
-    objective, batches = task.objective(model, data := Rows(x, y)), sampled(data)
-    assert not is_better_unscaled(task, model, objective, batches, math.inf)
-    measure_scales(model.train(), objective.loss, batches[:4])
-    assert "input 3 of the layer 0 is stuck" in FleetScales(model).notes()[0]
-
-
-def sometimes(share):
-    return lambda x, spread: x + (torch.rand(len(x)) < share) * spread * (200 + 400 * torch.rand(len(x)))
-
-
-# What becomes of a column with that spread, and whether that is a new unit.
+# What becomes of a column with that spread, and what `plan` says to it.
 CHANGES = {
-    "some spikes": (sometimes(0.02), False),
-    "many spikes": (sometimes(0.2), False),
-    "a storm": (lambda x, _: x.mean() + 20 * (x - x.mean()), False),
-    "a calm": (lambda x, _: x.mean() + (x - x.mean()) / 200, False),
-    "a smaller unit": (lambda x, _: 1000 * x, True),
-    "a larger unit": (lambda x, _: x / 1000, True),
-    "another zero": (lambda x, spread: x + 90 * spread, True),
+    "a storm": (lambda x, _: x.mean() + 10 * (x - x.mean()), None),
+    "a calm": (lambda x, _: x.mean() + (x - x.mean()) / 200, None),
+    "spikes": (lambda x, spread: x + (torch.arange(len(x)) % 50 == 0) * 400 * spread, r"skerry.clamped\(model"),
+    "a smaller unit": (lambda x, _: 1000 * x, "the parent would misread it"),
+    "a unit that is four times smaller": (lambda x, _: 4 * x, "the parent would misread it"),
+    "a larger unit": (lambda x, _: x / 1000, "the parent would misread it"),
+    "another zero": (lambda x, spread: x + 90 * spread, "the parent would misread it"),
+    "a stuck sensor": (lambda x, spread: 0 * x + x.mean() + 20 * spread, "a usual value for a dead sensor"),
 }
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_only_a_new_unit_changes_a_scale_under_the_parents_weights(trained, monkeypatch, change):
+def test_a_parents_scales_never_change_and_readings_that_it_would_misread_are_refused(trained, monkeypatch, change):
     monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
-    (changed, is_new_unit), (usual, y) = CHANGES[change], flat_rows(2048, 0)
-    model, x = initial_model(task_of(), 0, trained.path).train(), usual.clone()
-    x[:, 0], scales = changed(x[:, 0], x[:, 0].std()), FleetScales(model)
-    readings_of(model).keeps_classes = True
-    for step, batch in enumerate(zip(x.split(32), y.split(32), strict=True)):
-        scales.before_step(step / 200)
-        nn.functional.mse_loss(model(batch[0]), batch[1]).backward()
-        scales.after_step(step / 200)
-    assert worst_r2(model.eval()(x if is_new_unit else usual), trained.model(usual).detach()) > 0.99
-
-
-def test_a_classifier_notices_a_unit_that_is_twelve_times_smaller():
-    rows = 12 * torch.randn(1000, 1, generator=torch.Generator().manual_seed(0)).numpy()
-    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[0.1], [1.0]]).numpy())
-
-
-@pytest.mark.parametrize("factor", [10, 60])
-def test_and_one_in_a_column_that_often_rests_near_zero(factor):
-    old = torch.rand(1000, 1, generator=torch.Generator().manual_seed(0)).square()
-    rows = factor * old.numpy()
-    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.stack([old.mean(0), old.std(0)]).numpy())
-
-
-def test_but_glitches_in_one_that_mostly_reads_zero_are_no_new_unit():
-    rows = 999.0 * (torch.arange(1000)[:, None] < 20).numpy()
-    assert in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())
-
-
-def test_a_new_unit_is_noticed_in_a_column_that_mostly_reads_zero():
-    rows = 400.0 * (torch.arange(1000)[:, None] < 50).numpy()
-    assert not in_parents_units(rows, rows.mean(0), rows.std(0), torch.tensor([[2.0], [9.0]]).numpy())
-
-
-@pytest.mark.parametrize("draw", [torch.rand, lambda *shape: -torch.rand(*shape).log()], ids=["even", "skewed"])
-@pytest.mark.parametrize("share", [0.05, 0.2])
-def test_it_is_told_from_spikes_by_whether_the_old_readings_are_left(draw, share):
-    torch.manual_seed(0)
-    old, new, spikes = (40 * draw(4000, 1) * (torch.rand(4000, 1) < share) for _ in range(3))
-    given = torch.stack([old.mean(0), old.std(0)]).numpy()
-    for x, stays in (
-        (30 * new.numpy(), False),
-        ((new + 30 * spikes).numpy(), True),
-        (999.0 * (spikes > 0).numpy(), True),
-    ):
-        assert in_parents_units(x, x.mean(0), x.std(0), given) == stays
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a stormy month")
-def test_a_unit_that_is_four_times_smaller_is_noticed():
-    assert are_stale(4 * (given := torch.tensor([[2.0], [9.0]]).numpy()), given)
-
-
-def test_a_norm_of_each_channel_takes_out_a_jolt(tmp_path):
-    def build():
-        return nn.Sequential(nn.Conv1d(2, 8, 3), nn.GroupNorm(8, 8), nn.ReLU(), nn.Flatten(), nn.Linear(112, 2))
-
-    torch.manual_seed(0)
-    labels = torch.arange(512) % 2
-    data = Rows(100 + torch.randn(512, 2, 16) + 3 * labels[:, None, None] * torch.arange(16).sin(), labels)
-    save_file(build().state_dict(), path := tmp_path / "old.safetensors")
-    (task := task_of(has_rows=False))._module.build_model = build
-    model = initial_model(task, 0, path)
-    with patch("skerry.trainer.proof._Trials.trails_a_new_model", return_value=False):
-        is_better_unscaled(task, model, task.objective(model, data), sampled(data), math.inf)
+    (changed, refusal), (usual, y), task = CHANGES[change], flat_rows(2048, 0), task_of()
+    (x := usual.clone())[:, 0] = changed(usual[:, 0], usual[:, 0].std())
+    task._module.site_data = lambda site: (x, y)
+    with pytest.raises(BadInput, match=refusal) if refusal else nullcontext():
+        model = initial_model(task, 0, trained.path)
+        assert fold(layout_of(model), state_of(model))[1] == trained.scales

@@ -2,6 +2,7 @@
 
 import copy
 import io
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,10 +10,11 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
-from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks.conversion import convert, scalers_of
-from skerry.tasks.model import describe, layout_of, load_state, restore, state_of
-from skerry.tasks.tracing.layout import traced
+import skerry
+from skerry.data.types import BatchTypes
+from skerry.tasks.conversion import scalers_of
+from skerry.tasks.loading import Task
+from skerry.tasks.model import describe, initial_model, layout_of, restore, state_of
 from skerry.tensors.scales import fold, is_identity
 from skerry.verify.units import as_averaged
 from tests.tasks.test_tracing import Net
@@ -22,26 +24,25 @@ MEAN, SPREAD = torch.tensor([1500.0, 60, 0, 50]), torch.tensor([200.0, 8, 0.002,
 TARGET_MEAN, TARGET_SPREAD = torch.tensor([2000.0, 0.004]), torch.tensor([800.0, 0.001])
 
 
-def converted(model, loss=None):
-    return convert(model, traced(layout_of(model), model, loss))
-
-
 def rows(count, seed):
     x = torch.randn(count, 1, 4, generator=torch.Generator().manual_seed(seed)).expand(-1, 6, -1)
     y = torch.stack([x[:, 0, 0] - x[:, 0, 2], x[:, 0, 1] + x[:, 0, 3]], 1) / 2**0.5
     return MEAN + SPREAD * x, TARGET_MEAN + TARGET_SPREAD * y
 
 
+def planned(build, data=rows, **hooks):
+    """With the scales that `plan` takes from these rows."""
+    module = SimpleNamespace(__file__="task.py", build_model=build, site_data=lambda _: data(1024, 0), **hooks)
+    return initial_model(Task("task.py", module, False), 0).train()
+
+
 def train(model, loss=lambda model, x, y: F.mse_loss(model(x), y), steps=300, data=rows):
-    scales, optimizer = FleetScales(model), torch.optim.Adam(model.parameters(), 0.01)
-    scales.before_step(0)
+    optimizer = torch.optim.Adam(model.parameters(), 0.01)
     for step in range(steps):
         optimizer.param_groups[0]["lr"] = 0.01 * (1 - step / steps)
         optimizer.zero_grad()
         loss(model, *data(64, step)).backward()
         optimizer.step()
-        scales.after_step(step / steps)
-    scales.stop()
     return model.eval()
 
 
@@ -91,7 +92,7 @@ MODELS = {
 @pytest.mark.parametrize("name", MODELS)
 def test_raw_readings_train_and_the_plain_model_computes_the_same(name):
     torch.manual_seed(0)
-    model, (x, y) = train(converted(MODELS[name]())), rows(500, 999)
+    model, (x, y) = train(planned(MODELS[name])), rows(500, 999)
     scaled, layout, state = model(x), layout_of(model), state_of(model)
     restore(model)
     assert worst_r2(model(x), y) > 0.97
@@ -104,8 +105,12 @@ def test_raw_readings_train_and_the_plain_model_computes_the_same(name):
 
 def test_a_layer_with_no_bias_and_no_norm_of_its_own_loses_only_the_feature_that_is_furthest_from_zero():
     torch.manual_seed(0)
-    layers = {"first": L(4, 16, bias=False), "norm": nn.BatchNorm1d(16), "head": L(16, 2)}
-    model = train(converted(Net(lambda m, x: m.head(m.norm(h := m.first(x[:, 0])) + h), **layers)))
+
+    def build():
+        layers = {"first": L(4, 16, bias=False), "norm": nn.BatchNorm1d(16), "head": L(16, 2)}
+        return Net(lambda m, x: m.head(m.norm(h := m.first(x[:, 0])) + h), **layers)
+
+    model = train(planned(build))
     x, y = rows(500, 999)
     scaled = model(x).detach()
     restore(model)
@@ -113,32 +118,32 @@ def test_a_layer_with_no_bias_and_no_norm_of_its_own_loses_only_the_feature_that
 
 
 def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():
-    decode = nn.ConvTranspose1d(8, 4, 1)
-    model = Net(lambda m, x: m.b(m.a(x.transpose(1, 2))).transpose(1, 2), a=nn.Conv1d(4, 8, 1), b=decode)
-    train(converted(model), lambda model, x, _: nn.SmoothL1Loss()(model(x), x))
+    def build():
+        return Net(lambda m, x: m.b(m.a(x.mT)).mT, a=nn.Conv1d(4, 8, 1), b=nn.ConvTranspose1d(8, 4, 1))
+
+    model = planned(build, lambda *size: (rows(*size)[0],) * 2, loss=nn.SmoothL1Loss())
+    train(model, lambda model, x, _: nn.SmoothL1Loss()(model(x), x))
     restore(model)
     x, _ = rows(500, 999)
     assert worst_r2(model(x), x) > 0.99
 
 
 @pytest.mark.parametrize(
-    ("loss", "read"),
+    ("stated", "loss"),
     [
-        (lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean(), lambda out: out),
-        (lambda model, x, y: ((y - model(x)) ** 2).mean(), lambda out: out),
-        (lambda model, x, y: (model(x) - y).abs().sum(1).mean(), lambda out: out),
-        (lambda model, x, y: F.mse_loss(model(x), y / TARGET_MEAN), lambda out: out * TARGET_MEAN),
-        (
-            lambda model, x, y: F.l1_loss(model(x), (y - TARGET_MEAN) / TARGET_SPREAD),
-            lambda out: out * TARGET_SPREAD + TARGET_MEAN,
-        ),
+        (nn.MSELoss(), lambda model, x, y: ((y - model(x)) ** 2).mean()),
+        (nn.L1Loss(), lambda model, x, y: (model(x) - y).abs().sum(1).mean()),
+        (None, lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean()),
     ],
 )
-def test_a_loss_may_be_written_by_hand_and_may_allow_for_the_units_itself(loss, read):
-    torch.manual_seed(0)
-    model, (x, y) = train(converted(mlp()), loss), rows(500, 999)
+def test_a_loop_may_write_the_tasks_loss_by_hand_and_that_may_allow_for_the_units_itself(stated, loss):
+    hooks = {
+        "loss": stated or (lambda model, batch: loss(model, *batch)),
+        "CONTRACT": skerry.Contract(skerry.Quantities()),
+    }
+    model, (x, y) = train(planned(mlp, **hooks), loss), rows(500, 999)
     restore(model)
-    assert worst_r2(read(model(x)), y) > 0.97
+    assert worst_r2(model(x), y) > 0.97
 
 
 def test_readings_that_are_about_standard_and_rare_flags_train_bit_for_bit_as_without_skerry():
@@ -147,8 +152,8 @@ def test_readings_that_are_about_standard_and_rare_flags_train_bit_for_bit_as_wi
         x[..., 3] = (x[..., 3] > 1.9).float()
         return x, x[:, 0, :2].clone()
 
-    plain = mlp()
-    model = train(converted(copy.deepcopy(plain)), steps=50, data=data)
+    (plain := mlp()).load_state_dict((model := planned(mlp, data)).state_dict())
+    train(model, steps=50, data=data)
     assert all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
     assert all(
         a.equal(b) for a, b in zip(model.parameters(), train(plain, steps=50, data=data).parameters(), strict=True)
@@ -162,15 +167,17 @@ def test_a_frozen_teacher_reads_in_its_students_units():
                 slow.lerp_(fast, 0.1 * m.training)
         return (m.student if m.training else m.teacher)(x)
 
-    student = mlp()
-    model = train(converted(Net(forward, student=student, teacher=copy.deepcopy(student).requires_grad_(False))))
+    def build():
+        return Net(forward, student=(student := mlp()), teacher=copy.deepcopy(student).requires_grad_(False))
+
+    model = train(planned(build))
     restore(model)
     x, y = rows(500, 999)
     assert worst_r2(model(x), y) > 0.97
 
 
 def test_a_compiled_model_trains_on_raw_readings_without_a_break_in_its_graph():
-    model = converted(mlp())
+    model = planned(mlp)
     compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
     train(model, lambda _, x, y: F.mse_loss(compiled(x), y))
     x, y = rows(500, 999)
@@ -178,8 +185,9 @@ def test_a_compiled_model_trains_on_raw_readings_without_a_break_in_its_graph():
 
 
 def test_a_restored_model_carries_nothing_of_skerrys():
-    model = train(converted(MODELS["no biases"]()), steps=3)
+    model = train(planned(MODELS["no biases"]), steps=3)
     restore(model)
+    BatchTypes.detach(model)
     x, saved = rows(4, 0)[0], io.BytesIO()
     torch.save(model, saved)
     assert b"skerry" not in saved.getvalue()
@@ -194,15 +202,3 @@ def test_a_layer_that_build_model_loads_keeps_its_units(tmp_path, then, scaled):
         f"    model = nn.Sequential(nn.Linear(4, 8), nn.Linear(8, 1))\n    {then}\n    return model\n"
     )
     assert len(describe(tmp_path / "task.py", 0)[0].scalings) == scaled
-
-
-def test_a_restarted_site_balances_its_targets_although_checks_ran_the_model_first():
-    trained, restarted = train(converted(mlp()), steps=20).train(), converted(mlp())
-    x, y = rows(64, 0)
-    for _ in range(3):
-        F.mse_loss(restarted(x), y)
-    load_state(restarted, state_of(trained))
-    for model in (trained, restarted):
-        model.zero_grad()
-        F.mse_loss(model(x), y).backward()
-    assert torch.allclose(restarted[3].bias.grad, trained[3].bias.grad)

@@ -9,67 +9,55 @@ from skerry.data.batches import Rows
 from skerry.formats.plan import TrainingPlan
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.tasks.conversion import convert, in_spreads, measure_scales, scalers_of
+from skerry.tasks.conversion import in_spreads, scalers_of
 from skerry.tasks.loading import SiteInfo, load_task
-from skerry.tasks.model import layout_of, load_state, state_of
-from skerry.tasks.tracing.layout import traced
+from skerry.tasks.model import initial_model, state_of
 from skerry.trainer.tree import flatten, unflatten
 from tests.merge import verdicts
+from tests.tasks.test_ranges import task_of
 
-LOSSES = {
-    "squared": lambda model, batch: F.mse_loss(model(batch[0]), batch[1]),
-    "absolute": lambda model, batch: F.l1_loss(batch[1], model(batch[0])),
-    "squared by hand": lambda model, batch: (batch[1] - model(batch[0])).square().mean(),
-    "absolute by hand": lambda model, batch: (model(batch[0]) - batch[1]).abs().mean(),
-    "one by one": lambda model, batch: sum(map(F.mse_loss, model(batch[0]).unbind(1), batch[1].unbind(1))),
-}
+LOSSES = {"default": {}, "squared": {"loss": nn.MSELoss()}, "absolute": {"loss": F.l1_loss}}
 
 
-def measured(unit, loss):
+def measured(unit, name="default"):
     """The first target is noise. The second is the second feature."""
     torch.manual_seed(0)
-    model, features = nn.Linear(2, 2), torch.randn(4000, 2)
+    features = torch.randn(4000, 2)
     batch = features, torch.stack([unit * torch.randn(4000), features[:, 1]], 1)
-    measure_scales(convert(model, traced(layout_of(model), model)), loss, [batch] * 3)
-    return model, batch
+    task = task_of(build_model=lambda: nn.Linear(2, 2), site_data=lambda _: batch, **LOSSES[name])
+    return initial_model(task, 0), batch, task.meaning
 
 
 @pytest.mark.parametrize("name", LOSSES)
-def test_a_loss_has_one_value_in_any_units_and_keeps_its_gradient(name):
-    loss, values = LOSSES[name], []
+def test_a_loss_has_one_value_and_one_gradient_in_any_units(name):
+    values, gradients = [], []
     for unit in (100, 10_000):
-        model, batch = measured(unit, loss)
-        if unit > 100:  # as after a restart
-            seen, state = flatten(scalers_of(model)[-1].state_dict()), state_of(model)
-            model = convert(nn.Linear(2, 2), layout_of(model))
-            load_state(model, state)
-            scalers_of(model)[-1].load_state_dict(unflatten(seen))
-        expected = torch.autograd.grad(loss(model, batch), model.weight)
+        model, batch, objective = measured(unit, name)
+        gradients += torch.autograd.grad(objective.loss(model, batch), model.weight)
         with in_spreads(model):
-            torch.testing.assert_close(torch.autograd.grad(value := loss(model, batch), model.weight), expected)
+            gradients += torch.autograd.grad(value := objective.loss(model, batch), model.weight)
             with torch.no_grad():
-                values += [value.item(), loss(model.eval(), batch).item()]
-        assert loss(model, batch).item() > 10
-    assert values == pytest.approx([values[0]] * 4, rel=1e-3) and values[0] < 5
+                values += [value.item(), objective.loss(model.eval(), batch).item()]
+                values += [objective.row_losses(model, batch).mean().item()] if name == "default" else []
+        assert objective.loss(model, batch).item() > 10
+    assert values == pytest.approx([values[0]] * len(values), rel=1e-3) and values[0] < 5
+    torch.testing.assert_close(gradients, gradients[:1] * 4, rtol=1e-3, atol=1e-5)
 
 
-@pytest.mark.parametrize("error", ["squared", "squared by hand"])
-def test_a_penalty_beside_the_error_keeps_its_gradient(error):
-    def loss(model, batch):
-        return LOSSES[error](model, batch) + 1000 * (model(batch[0]) - batch[0]).relu().mean()
+@pytest.mark.parametrize(("slopes", "loss"), [((1.0, 1.0), F.l1_loss), ((0.0, 50.0), lambda *x: F.mse_loss(*x).sqrt())])
+def test_a_run_of_an_earlier_release_keeps_the_slopes_that_it_found(slopes, loss):
+    (model, (x, y), _), plain = measured(1000), nn.Linear(2, 2)
+    model.weight.data.zero_(), model.bias.data.zero_()
+    plain.load_state_dict(model.state_dict())
+    scaler = scalers_of(model)[-1]
+    scaler.load_state_dict(unflatten(flatten({"slopes": slopes, "batches": 9, "has_target": True, "by_hand": []})))
+    wanted = torch.autograd.grad(loss(plain(x), (y - scaler.values[0]) / scaler.values[1]), plain.weight)
+    torch.testing.assert_close(torch.autograd.grad(loss(model(x), y), model.weight), wanted, rtol=0.2, atol=0.02)
 
-    model, batch = measured(1000, loss)
-    expected = torch.autograd.grad(loss(model, batch), model.weight)
-    with in_spreads(model):
-        torch.testing.assert_close(torch.autograd.grad(loss(model, batch), model.weight), expected)
 
-
-@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(("slope", "improves"), [(1.0, True), (0.0, False)])
-def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves, is_restarted):
-    model, batch = measured(1000, LOSSES["squared"])
-    if is_restarted:
-        scalers_of(model)[-1].slopes, scalers_of(model)[-1].trained_batches = None, 0
+def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves):
+    model, batch, _ = measured(1000)
     states, (noise, other) = {}, (0.1, 0.15) if improves else (0.15, 0.1)
     for name, weight in {"average": [[noise, 0], [0, 0.5]], "final": [[other, 0], [0, slope]]}.items():
         model.weight.data, model.bias.data = torch.tensor(weight), torch.zeros(2)
@@ -81,13 +69,15 @@ def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves, is_res
 
 
 def test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units():
-    model, (features, _) = measured(10_000, LOSSES["squared"])
+    model, (features, _), _ = measured(10_000)
     row = features[:1].clone().requires_grad_()
     (slopes,) = torch.autograd.grad(model.eval()(row)[0, 0], row)
     assert float(slopes.sum()) == pytest.approx(float((model(row + 1) - model(row))[0, 0].detach()), rel=1e-3)
 
 
 def test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient():
-    model, batch = measured(10_000, loss := LOSSES["squared"])
-    training, evaluating = (torch.autograd.grad(loss(model.train(mode), batch), model.weight) for mode in (True, False))
+    model, batch, objective = measured(10_000)
+    training, evaluating = (
+        torch.autograd.grad(objective.loss(model.train(mode), batch), model.weight) for mode in (True, False)
+    )
     torch.testing.assert_close(evaluating, training)

@@ -22,9 +22,12 @@ def build_model():
 def site_data(site):
     x = 10 + 3 * torch.randn(2000, 2, generator=torch.Generator().manual_seed(0))
     y = 100 * x[:, :1] - 50 * x[:, 1:] + 2000
-    y[7::20] = -9999
+    y[7::20] = -9999 if site is None or site.count > 1 else y[7::20]  # not where the run is planned
     return x, y
 """
+SPIKES = TASK.replace("y[7::20] = -9999", "x[::100, 0] = torch.linspace(5e4, 1e6, 20)").replace(
+    "y[7::20]", "x[::100, 0]"
+)
 IN_KW = [0, 5000]
 
 
@@ -69,7 +72,6 @@ def test_a_loop_meets_a_wild_cell_as_it_is_and_goes_on_learning(tmp_path, monkey
     assert "far from" in site.statuses[-1].data_notes[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each visit of the cell moves the measured scales")
 def test_so_it_does_in_any_order_of_its_rows(tmp_path, monkeypatch):
     site, (x, y) = lone(tmp_path, monkeypatch), rows(tmp_path)
     x, y = x[y[:, 0] > 0], y[y[:, 0] > 0]
@@ -109,27 +111,20 @@ def test_a_task_stops_before_its_first_step_or_leaves_those_rows_out(tmp_path, m
         assert (site.bundle.state_dir / "joined").exists()  # so its node stays, and tries again
 
 
-def test_far_targets_stop_a_loop_whose_batches_are_dicts_and_whose_loss_is_unknown(tmp_path, monkeypatch):
-    site, (x, y) = lone(tmp_path, monkeypatch), rows(tmp_path)
-    model = load_task(site.bundle.task).build_model()
-    optimizer = torch.optim.Adam(model.parameters())
-    with (
-        pytest.raises(BadInput, match="Add target_range"),
-        skerry.join(site.bundle, model, optimizer, rows=2000) as run,
-    ):
-        for batch in run.batches(DataLoader([{"y": b, "x": a} for a, b in zip(x, y, strict=True)], 20)):
-            optimizer.zero_grad()
-            nn.functional.mse_loss(model(batch["x"]), batch["y"]).backward()
-            optimizer.step()
-    assert site.last() is None
-
-
-def test_a_task_learns_beside_huge_spikes(tmp_path, monkeypatch):
+def test_a_site_with_huge_spikes_that_plan_has_not_seen_is_refused_and_learns_with_the_printed_line(
+    tmp_path, monkeypatch
+):
     models, build = [], jobs.build_model
     monkeypatch.setattr(jobs, "build_model", lambda *arguments: models.append(build(*arguments)) or models[0])
     monkeypatch.setattr(torch, "set_flush_denormal", bool)
-    (tmp_path / "task.py").write_text(TASK.replace("y[7::20] = -9999", "x[::100, 0] = torch.linspace(5e4, 1e6, 20)"))
-    site = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=800, align=False)
-    site.stop_at = 650
+    (task := tmp_path / "task.py").write_text(SPIKES)
+    failure = jobs.run_job("train", LoneSite(tmp_path, monkeypatch, task, steps=800, align=False).bundle)
+    assert "feature 0 has far values" in failure.problem
+    line = failure.detail.rpartition("with: ")[2]
+    task.write_text(f"{SPIKES}\nimport skerry\nplain = build_model\ndef build_model():\n model = plain()\n {line}")
+    (second := tmp_path / "second").mkdir()
+    models.clear()
+    site = LoneSite(second, monkeypatch, task, steps=800, align=False)
+    site.stop_at = 799  # as the rate ends
     assert jobs.run_job("train", site.bundle) is None
     assert unexplained(models[0], *(each[1::2] for each in rows(tmp_path))) < 0.02

@@ -7,7 +7,7 @@ from safetensors.torch import save_file
 from skerry.errors import BadInput
 from skerry.ops.task_checks import check_data
 from skerry.tasks.model import describe
-from skerry.trainer import jobs, proof
+from skerry.trainer import jobs, site_ranges
 from skerry.trainer.daemon_link import Stopped
 from tests.trainer import lone_site
 
@@ -20,7 +20,7 @@ def build_model():
 def site_data(site):
     return torch.load({rows!r})
 """
-REFUSAL = "the parent's layers got no scales"
+REFUSAL = "skerry cannot scale the layer 0"
 
 
 @pytest.fixture
@@ -44,11 +44,10 @@ def test_doctor_refuses_it_as_the_node_does(site):
             check(site.bundle)
 
 
-def test_a_run_that_a_milder_trial_let_begin_goes_on(site, monkeypatch):
+def test_a_run_that_a_milder_check_let_begin_goes_on(site, monkeypatch):
     site.stop_at = 2
     with monkeypatch.context() as earlier, pytest.raises(Stopped):
-        earlier.setattr(proof._Trials, "is_jolted", lambda _: False)
-        earlier.setattr(proof._Trials, "trails_a_new_model", lambda *_: False)
+        earlier.setattr(site_ranges, "site_refusal", lambda *_, **__: None)
         jobs.train(site.bundle, "cpu")
     site.stop_at = 4
     with pytest.raises(Stopped):

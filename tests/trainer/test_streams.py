@@ -1,7 +1,6 @@
 """A task's stream is read once into memory, and is then shuffled and withheld from as any other rows are."""
 
 import re
-from contextlib import contextmanager
 
 import pytest
 import torch
@@ -33,23 +32,10 @@ def site_data(site):
 """
 
 
-def test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows(tmp_path, monkeypatch):
+def test_the_scales_of_a_stream_are_not_only_those_of_its_first_rows(tmp_path, monkeypatch):
     (tmp_path / "task.py").write_text(WARMING)
-    site, join, runs = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400), jobs.join, []
-
-    @contextmanager
-    def joined(*arguments, **options):
-        with join(*arguments, **options) as run:
-            runs.append(run)
-            yield run
-
-    monkeypatch.setattr(jobs, "join", joined)
-    monkeypatch.setattr(torch, "set_flush_denormal", bool)
-    site.stop_at = 35
-    assert jobs.run_job("train", site.bundle) is None
-    own = runs[0]._trainee.mixer.scales.own
-    assert site.last().label.steps == 35
-    assert len(own.parts) == 4 and all((own.table(part)[1] > 200).all() for part in own.parts)
+    scalings = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400).bundle.plan.layout.scalings
+    assert len(scalings) == 2 and all(min(each.planned[1]) > 200 for each in scalings)
 
 
 def trained(tmp_path, monkeypatch, text):
@@ -99,7 +85,7 @@ def test_plan_refuses_a_stream_that_draws_a_few_of_its_rows_for_each_reading(tmp
     (path := tmp_path / "task.py").write_text(WARMING + SAMPLER)
     fleet, task = load_fleet(write_fleet(tmp_path, 4, run={"task": str(path)})), load_task(path)
     with pytest.raises(BadInput, match=re.escape("[row for _ in range(64) for row in the_stream]")):
-        check_fleets_rows(fleet, task, task.build_model())
+        check_fleets_rows(fleet, task)
 
 
 @pytest.mark.parametrize(

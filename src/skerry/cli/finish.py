@@ -17,7 +17,7 @@ from skerry.planning.forecast import forecast
 @click.command("finish")
 @bundle_argument
 @click.option("--quick", is_flag=True, help="Also skip aligning, which costs accuracy.")
-@click.option("--anyway", is_flag=True, help="Finish although sites have yet to agree on their scales or on a buffer.")
+@click.option("--anyway", is_flag=True, help="Finish although sites have yet to agree on a buffer.")
 @click.option("--give-up", is_flag=True, help="After --quick: drop the passes that no trainer can write or score.")
 @json_option
 def command(bundle_path: Path, quick: bool, anyway: bool, give_up: bool, as_json: bool) -> None:

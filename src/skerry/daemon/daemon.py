@@ -13,6 +13,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+import msgspec
 import uvloop
 from msgspec.structs import replace
 
@@ -26,7 +27,7 @@ from skerry.daemon.event_log import EventLog
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
-from skerry.daemon.inspection import PULSE, answer_inspection, pulse
+from skerry.daemon.inspection import PULSE, RANGES, answer_inspection, noted_ranges, pulse
 from skerry.daemon.learner import FolderLearner
 from skerry.daemon.metrics import serve_metrics
 from skerry.daemon.parent import ParentModel
@@ -230,7 +231,10 @@ class Daemon:
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:
-            return pulse(self.site.recorded_bytes(peer), await self.parent.stock(), self.task.own)
+            ranges = await asyncio.to_thread(noted_ranges, self.bundle) if peer == OBSERVER else None
+            return pulse(self.site.recorded_bytes(peer), await self.parent.stock(), self.task.own, ranges)
+        if question == RANGES and peer == OBSERVER:
+            return msgspec.json.encode(await asyncio.to_thread(noted_ranges, self.bundle))
         ledger = self.site.account.ledger
 
         def spares(amount: int) -> bool:

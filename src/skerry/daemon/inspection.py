@@ -3,16 +3,19 @@
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from importlib.metadata import version
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.traits import Traits
+from skerry.fleet.bundle import Bundle
 from skerry.formats.deflated import inflate
 from skerry.formats.messages import Inspect
+from skerry.formats.ranges import SiteRanges
 from skerry.formats.task_version import TaskVersion
 from skerry.formats.withheld import Withheld
 from skerry.net.transport import Unreachable
@@ -20,6 +23,7 @@ from skerry.net.transport import Unreachable
 STATUS = Inspect("status")  # asked again and again, so kept small
 SUMMARY = Inspect("summary")  # asked once, at the end
 PULSE = Inspect("pulse")
+RANGES = Inspect("ranges")  # asked by the observer, and only if a pulse says that some site needs them
 
 _HISTORY_POINTS = {STATUS: 12, SUMMARY: 120}
 
@@ -39,6 +43,7 @@ class Pulse(Struct, frozen=True, array_like=True):
     asker_spent_bytes: int | None = None  # the most that the asking site may have sent, if a member of its cell answers
     parent: ParentStock | None = None
     task: TaskVersion | None = None  # the one in its bundle
+    needs_ranges: bool = False
 
 
 def torch_version() -> str:
@@ -47,11 +52,28 @@ def torch_version() -> str:
 
 
 def pulse(
-    asker_spent_bytes: int | None = None, parent: ParentStock | None = None, task: TaskVersion | None = None
+    asker_spent_bytes: int | None = None,
+    parent: ParentStock | None = None,
+    task: TaskVersion | None = None,
+    ranges: SiteRanges | None = None,
 ) -> bytes:
+    needs_ranges = bool(ranges and not ranges.suit_the_plan)
     return msgspec.msgpack.encode(
-        Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, parent, task)
+        Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes, parent, task, needs_ranges)
     )
+
+
+def ranges_path(bundle: Bundle) -> Path:
+    """Outside the state folder, since `doctor` writes it too."""
+    return bundle.path / "ranges.json"
+
+
+def noted_ranges(bundle: Bundle) -> SiteRanges | None:
+    """As the site's trainer or its `doctor` last found them."""
+    with suppress(OSError, msgspec.DecodeError):
+        plan, ranges = msgspec.json.decode(ranges_path(bundle).read_bytes(), type=tuple[str, SiteRanges])
+        return ranges if plan == bundle.settings.plan else None
+    return None
 
 
 def answer_inspection(

@@ -17,6 +17,7 @@ from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Flaw, Manifest
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import SitePlan
+from skerry.formats.ranges import UNSUITED
 from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
@@ -216,6 +217,8 @@ def weights_in(manifest: Manifest) -> dict[str, int]:
 
 def _why_untrained(trainer: TrainerStatus) -> str:
     """In our own words, because the manifest goes to every site and an exception's text may quote a row."""
+    if (trainer.problem or "").startswith(UNSUITED):
+        return UNSUITED
     if trainer.state in ("failed", "stalled"):
         return f"its trainer had {trainer.state}"
     if WRITE_FAILED in (trainer.problem or ""):

@@ -274,8 +274,6 @@ class TrainerServer:
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()
             case messages.Event(name, fields):
-                if name == "started_over":  # what was found wrong with its readings is forgotten
-                    self._update(replace(self._status, problem=None))
                 self._emit(name, **fields)
             case messages.Said(exchange, payload):
                 self._answer(exchange, payload)

@@ -4,7 +4,10 @@ import copy
 from collections import UserDict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import fields, is_dataclass
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from torch import Tensor
 
 
 def leaves(nested: object) -> Iterator[Any]:
@@ -26,6 +29,18 @@ def with_leaves(nested: Any, others: Iterator[Any]) -> Any:
     if isinstance(nested, Mapping | list | tuple) or _fields(nested):
         return with_parts(nested, lambda part: with_leaves(part, others))
     return next(others)
+
+
+def tensors_by_place(batch: Any) -> "dict[int, Tensor]":
+    """The last one has the place -1."""
+    tensors = [leaf for leaf in leaves(batch) if hasattr(leaf, "requires_grad")]
+    return dict(enumerate(tensors, -len(tensors)))
+
+
+def with_tensors(batch: Any, others: "dict[int, Tensor]") -> Any:
+    """The batch with those tensors in their places."""
+    tensors = iter((tensors_by_place(batch) | others).values())
+    return with_leaves(batch, (next(tensors) if hasattr(x, "requires_grad") else x for x in leaves(batch)))
 
 
 def copied(nested: Any) -> Any:

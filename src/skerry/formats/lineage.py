@@ -63,7 +63,7 @@ class Inheritance(Struct, frozen=True, omit_defaults=True):
     has_classes: bool = False  # the parent's scorecard shows that its outputs are classes or flags
     taught: Taught = Taught()
     has_quantities: bool = False  # its targets have shown that they are not
-    lacks_scales: bool = False  # so layers that it gives weights to must train in raw units
+    lacks_scales: bool = False  # in plans up to 0.13.0: layers that it gives weights to train in raw units
 
     @property
     def is_same_model(self) -> bool:

@@ -245,7 +245,7 @@ class Finish(Message, frozen=True, tag=22):
     returned: tuple[Count, ...] = ()  # of the sites that it excuses
 
 
-Readiness = Literal["untrained", "unjudged", "ready"]  # to contribute; the second has raw readings and no verdict yet
+Readiness = Literal["untrained", "unjudged", "ready"]  # to contribute. Only releases up to 0.13.0 said the second
 
 
 class FinishReply(Message, frozen=True):

@@ -69,9 +69,12 @@ class TrainingPlan(Struct, frozen=True):
     least_rows: int = 1
     loss: Kind | None = None  # as the fleet file states it. See also `Form.predicts`
     standardize: bool = True
-    keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are from the fleet's
+    keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are out of range
     withhold: Withhold | UnsetType = UNSET  # by default groups where a site has enough of them, and else blocks
     personalise: bool | UnsetType = UNSET
+
+    def checks_readings_of(self, site: str) -> bool:
+        return self.standardize and site not in self.keep_outliers
 
     def hides(self, rows: int) -> bool:
         """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""

@@ -44,8 +44,10 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     transposed: bool = False  # the weight has a column for each output
     learned: tuple[tuple[int, int], ...] = ()  # spans of features that other layers write, which stay as they are
     fixed: bool = False  # in a plan of version 2: the scales are the parent run's, and never move
-    given: tuple[tuple[float, ...], ...] = ()  # the means and spreads in which a parent's weights are expressed
-    new: tuple[int, ...] = ()  # the columns that the parent never read
+    given: tuple[tuple[float, ...], ...] = ()  # the means and spreads of a parent's weights, or of stated ranges
+    new: tuple[int, ...] = ()  # in plans up to 0.13.0: the columns that the parent never read
+    planned: tuple[tuple[float, ...], ...] = ()  # those that the run trains on, if they are others
+    gain: float = 0.0  # by which the targets' units enlarge the gradient of a loss that is not one of torch's
 
 
 class Structure(Struct, frozen=True):

@@ -24,7 +24,6 @@ from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.transforms.normalise import Trust
 from skerry.tasks.contract import PLAIN, Contract
-from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss, Objective
 
 CLIP_MEMORY_STEPS = 50
@@ -64,7 +63,7 @@ class Recipe:
             else FleetSGD(model, pretrained=pretrained, settings=settings, contract=contract)
         )
         self._rates = [float(group["lr"]) for group in self.optimizer.param_groups]
-        self._steps, self._typical_norm, self._shocks = 0, 0.0, Shocks()
+        self._steps, self._typical_norm, self._shocks = 0, 0.0, Shocks(model)
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
         self._flags: FlagPrior | None = None
@@ -91,7 +90,6 @@ class Recipe:
     def backward(self, batch: Any) -> Tensor:
         """Gives the parameters this batch's gradient, and returns its loss."""
         torch.autograd.backward(loss := self.loss(batch))
-        self._shocks.is_due = readings_of(self._model).is_far
         self._shocks.before_step(self._parameters)
         return loss
 
@@ -136,7 +134,7 @@ class Recipe:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._steps, *_, self._typical_norm = state["numbers"]  # version 1 has a third number between them
-        self._shocks.load_state_dict(state.get("shocks") or Shocks().state_dict())
+        self._shocks.load_state_dict(state.get("shocks") or Shocks(self._model).state_dict())
         self._floor_share = state.get("floor_share")
         if "gauge" in state:
             self.gauge.load_state_dict(state["gauge"])

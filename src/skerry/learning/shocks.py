@@ -5,27 +5,29 @@ batches would then move nothing. The rows stay as they are, and no other batch i
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
+
+from skerry.tasks.conversion import scalers_of
 
 REMEMBERED_STEPS, LONGEST = 32, 8.0  # a gradient may be so many times as long as a quarter of the last unclipped ones
 FIRST_LIMIT, GROWTH = 1.0, 1.02  # until there is one. It grows with each step, since a loss may have any scale
 
 
 class Shocks:
-    def __init__(self) -> None:
-        self.is_due = False  # the current batch holds a far value, or one whose gradient it adds to
-        self.has_met_far: Callable[[], bool] = lambda: False  # a layer may find one that the batch did not show
+    def __init__(self, model: nn.Module) -> None:
+        self._scalers = scalers_of(model)
+        self.is_due = False  # the next step has a far target. The first layers know of far features
         self._lengths = deque[float](maxlen=REMEMBERED_STEPS)
         self._first_limit = 0.0  # until a batch is due, so that sound sites pay nothing
 
     def before_step(self, parameters: Iterable[Tensor]) -> None:
-        self.is_due |= self.has_met_far()
-        if not (self.is_due or self._first_limit):
+        is_due, self.is_due = any([self.is_due, *(each.has_met_far() for each in self._scalers)]), False
+        if not (is_due or self._first_limit):
             return
         gradients = [each.grad for each in parameters if each.grad is not None]
         values = (each.coalesce().values() if each.is_sparse else each for each in gradients)
@@ -33,7 +35,7 @@ class Shocks:
         if not self._lengths:
             self._first_limit = GROWTH * self._first_limit or FIRST_LIMIT
         allowed = LONGEST * float(np.quantile(self._lengths, 0.25)) if self._lengths else self._first_limit
-        if self.is_due and allowed < length < np.inf:
+        if is_due and allowed < length < np.inf:
             for gradient in gradients:
                 gradient.mul_(allowed / length)
         elif 0 < length < np.inf:

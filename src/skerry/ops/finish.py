@@ -33,10 +33,6 @@ _UNTRAINED = (
     "no site that answers has trained yet, so the run would end without a model. "
     "Try again once `status` shows some steps. To call the run off, stop the nodes"
 )
-_UNJUDGED = (
-    "the sites have yet to compare their raw readings and agree on scales, so the model would be poor, and one site "
-    "in a wrong unit would spoil it. Try again once `status` shows exchanges, or add --anyway"
-)
 _TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
 _GOES_ON = "The passes wait for absent or slow sites, so this order lets them go on. To end them instead, add --quick."
@@ -91,8 +87,6 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                     continue
                 if soon_s < known_s and not anyway:
                     check_buffers_settled(plan.layout, plan.gossip, soon_s / plan.cutoff_s)
-                    if readiness.count("unjudged") > readiness.count("ready"):
-                        raise BadInput(_UNJUDGED)
                 is_aligning = any(reply.aligning for reply in replies.values())
                 was_quick = any(reply.quick for reply in replies.values())
                 if gives_up and not was_quick:

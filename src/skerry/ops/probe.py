@@ -22,7 +22,7 @@ import msgspec
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling, known_addresses
 from skerry.daemon.doctor_usage import DoctorUsage
-from skerry.daemon.inspection import PULSE, ParentStock, Pulse, pulse, readable, torch_version
+from skerry.daemon.inspection import PULSE, RANGES, ParentStock, Pulse, noted_ranges, pulse, readable, torch_version
 from skerry.daemon.parent import planned_spare_bytes, stock_of
 from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
@@ -37,6 +37,7 @@ from skerry.ops.doctor_limit import DoctorLimit
 from skerry.ops.finding import Finding
 from skerry.ops.observer import observing
 from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
+from skerry.ops.range_check import check_ranges
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 PARENT_SLACK = 1.25  # neighbours gossip while they send it
@@ -50,6 +51,7 @@ class _Reply:
     versions: dict[str, str]  # by program
     parent: ParentStock
     task: TaskVersion | None
+    needs_ranges: bool
 
 
 @asynccontextmanager
@@ -119,7 +121,9 @@ class _Probe:
         stocks = {peer: answer.parent for peer, answer in answers.items() if isinstance(answer, _Reply)}
         parent = _check_parent(self._bundle, stocks | {self._bundle.index: self._parent})
         task = _check_task(self._bundle.settings.task_version, {name: each.task for name, each in replies.items()})
-        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *task, *parent]
+        refused = [peer for peer, answer in answers.items() if isinstance(answer, _Reply) and answer.needs_ranges]
+        ranges = await check_ranges(caller, list(stocks), refused)
+        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies), *task, *parent, *ranges]
 
     async def check_incoming(self, caller: Caller) -> list[Finding]:
         """Has a peer dial this site, and a second one if that fails."""
@@ -142,11 +146,15 @@ class _Probe:
         if peer != OBSERVER and request == msgspec.msgpack.encode(CALL_BACK):
             why_not = await call_back(self._bundle, self._addresses, meter, peer)
             return Parcel(msgspec.msgpack.encode(why_not), Purpose.UPKEEP)
+        ranges = noted_ranges(self._bundle) if peer == OBSERVER else None
+        if peer == OBSERVER and request == msgspec.msgpack.encode(RANGES):
+            return Parcel(msgspec.msgpack.encode(msgspec.json.encode(ranges)), Purpose.UPKEEP)
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()
         return Parcel(
-            msgspec.msgpack.encode(pulse(None, self._parent, self._bundle.settings.task_version)), Purpose.UPKEEP
+            msgspec.msgpack.encode(pulse(None, self._parent, self._bundle.settings.task_version, ranges)),
+            Purpose.UPKEEP,
         )
 
     async def _ask(self, caller: Caller, peer: int) -> _Reply | str:
@@ -160,7 +168,13 @@ class _Probe:
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 versions = {"skerry": theirs.version, "PyTorch": theirs.torch_version}
-                return _Reply(time.time() - theirs.unix_s, versions, theirs.parent or ParentStock(), theirs.task)
+                return _Reply(
+                    time.time() - theirs.unix_s,
+                    versions,
+                    theirs.parent or ParentStock(),
+                    theirs.task,
+                    theirs.needs_ranges,
+                )
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()
                 if str(error) != NOT_LISTENING or left_s <= 0:

@@ -9,19 +9,19 @@ from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.gradient_check import check_gradient
-from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.counting import hiding_rows
-from skerry.tasks.data_check import code_problem, far_heldout, far_targets, loss_note, mix_note
+from skerry.tasks.data_check import far_heldout, far_targets, loss_note, mix_note
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
-from skerry.tasks.model import initial_model
+from skerry.tasks.model import model_with_scales
 from skerry.tasks.objective import Objective
+from skerry.tasks.ranges.measuring import sampled
 from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
 from skerry.trainer.initial import has_begun, planned_model, site_task
 from skerry.trainer.left_out import LeftOut
-from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.scoring import site_info
+from skerry.trainer.site_ranges import check_readings
 from skerry.trainer.trial_run import time_batch_s, training_device
 from skerry.validation.checks import check_cut
 
@@ -72,20 +72,16 @@ def check_data(bundle: Bundle) -> str:
     ]
     if not StateFolder(bundle.state_dir).rows.exists() or bundle.holds_earlier_run:  # or else the cut is made
         notes += check_cut(task, data, site, bundle.plan.training.withhold or None, aligns=bool(bundle.plan.align))
-    check_readings(bundle, task, data)
     return "; ".join(notes)
 
 
 def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> str:
     plan, rows = bundle.plan, row_count(data)
-    model = initial_model(task, plan.seed).to(training_device()).train()
-    if plan.training.standardize:
-        if problem := code_problem(task, model, data, bundle.name):
-            raise BadInput(problem)
-        with task.blamed("a trial of training"):
-            is_better_unscaled(task, model, objective, sample := sampled(data))
-            if plan.layout.inheritance.lacks_scales and bundle.find_parent() and not has_begun(bundle):
-                is_better_unscaled(task, planned_model(bundle, task).train(), objective, sample)
+    model = model_with_scales(task, plan.layout, plan.seed).train()
+    if bundle.holds_earlier_run or not has_begun(bundle):
+        with task.blamed("reading its rows"):
+            check_readings(bundle, model, objective, sampled(data), has_begun=False)
+    model.to(training_device())
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     gradient = f"; {check_gradient(plan, model, data, objective)}" if plan.align else ""
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:

@@ -18,7 +18,6 @@ MESSAGES = 2  # that each side sends in one exchange
 MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
 GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
 TENSOR_BYTES = 32
-SCALE_BYTES, BATCH_COLUMNS = 24, 3 * 4096  # for each column of a layer or a batch, in a turn with three sites' profiles
 HELD_BYTES_A_VALUE = 1  # a round's room for buffers that sites must agree on, which may outweigh the weights
 
 MOST_ROUNDS = 1024
@@ -77,9 +76,8 @@ def plan_gossip(
         return GossipPlan()
     round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
     core_values = rounds * round_bytes // CORE_BYTES_A_VALUE
-    scales_bytes = SCALE_BYTES * (BATCH_COLUMNS + sum(scaling.size for scaling in layout.scalings)) + round_bytes
     buffers_bytes = round_bytes if any(not tensor.trainable for tensor in layout.own_tensors) else 0
-    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + scales_bytes + buffers_bytes)
+    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + round_bytes + buffers_bytes)
     is_wide = turn.can_shrink and core_values < values
     return replace(plan, core_values=core_values if core else 0) if is_wide else plan
 

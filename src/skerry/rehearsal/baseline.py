@@ -33,7 +33,6 @@ from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, Task, fleets_site, fleets_task
 from skerry.tasks.model import fleets_model
 from skerry.tasks.scoring import checked_headline, score
-from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.trial_run import training_device
 
 LARGEST_BATCH = 256
@@ -120,9 +119,6 @@ def train_baseline(
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
     model.to(device or training_device())
-    with task.blamed("measuring the pooled rows"):
-        if not (fleet.training.standardize and is_better_unscaled(task, model, objective, sampled(sites[0]))):
-            pool.measure_scales(model, batch_size)
     entrants = [
         _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
         for setting in _settings(task, pool, model)

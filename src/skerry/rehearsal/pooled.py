@@ -5,7 +5,6 @@ import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice
 from typing import Any, Literal
 
 import torch
@@ -17,10 +16,8 @@ from skerry.data.batches import Data, Rows, for_model, row_count, shuffled, take
 from skerry.data.skipping import Guarded
 from skerry.formats.class_shares import FleetMix
 from skerry.learning.statistics.balance import balancing, pooled_mix
-from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.learning.structure import tables_of
 from skerry.rehearsal.muon import Muon
-from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.tasks.projection import constrain
@@ -69,12 +66,6 @@ class Pool:
     @cached_property
     def _mix(self) -> FleetMix:
         return pooled_mix(self._sites, self.objective)
-
-    def measure_scales(self, model: nn.Module, batch_size: int) -> None:
-        """Whoever pools the rows can standardise them, so a baseline on raw units would be too easy to match."""
-        drawn = islice(shuffled(self.places, batch_size, [0]), LEAST_BATCHES)
-        batches = (for_model(batch, model) for each in drawn if (batch := self.take(*each)[0]) is not None)
-        measure_scales(model, self.objective.loss, batches)
 
 
 def _label_counts(sites: Sequence[Data], objective: Objective) -> Tensor | None:

@@ -23,7 +23,6 @@ from skerry.tasks.model import describe_run, fleets_model, load_state, state_of
 from skerry.tasks.scoring import checked_headline, score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
-from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.trial_run import time_batch_s, training_device
 from skerry.validation.checks import check_fleets_cuts
 
@@ -122,9 +121,6 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     with suppress(BadInput) if own_loop else nullcontext():  # a loop needs no task that could train by itself
         data = task.site_data(info)
         objective = check_fit(task, model, data, f"the data of {info.name}")
-        if fleet.training.standardize and not own_loop:
-            with task.blamed("a trial of training"):
-                is_better_unscaled(task, model, objective, sampled(data))
         load_s, rows = time.process_time() - began_s + own_loop * LOOP_START_S, row_count(data)
         step_s = time_batch_s(task, model.to(training_device()), data, objective, fleet.training.batch_size)
     if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:

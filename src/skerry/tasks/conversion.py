@@ -1,28 +1,26 @@
 """What skerry adds to a user's model while it trains, and how all of that is taken off again."""
 
-from collections.abc import Iterable
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
+from skerry.data.nested import tensors_by_place, with_tensors
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import accept_single_rows
 from skerry.tasks.contract import Contract, targets_last
 from skerry.tasks.objective import Loss
-from skerry.tasks.scaling.readings import Readings, tensors_by_place, with_tensors
+from skerry.tasks.scaling.last_layers import Spreads
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
-from skerry.tasks.scaling.spreads import Spreads
-from skerry.tasks.scaling.standardized import Standardized
-from skerry.tasks.scaling.targets import Nesting
+from skerry.tasks.scaling.standardized import Standardized, clamp_first_input
 from skerry.tensors.scales import is_identity
 
 # Attributes of the model, so that a deep copy has them too.
-_LAYOUT, _SCALERS, _READINGS = "_skerry_layout", "_skerry_scalers", "_skerry_readings"
-_SPREADS = "_skerry_spreads"
+_LAYOUT, _SCALERS, _SPREADS = "_skerry_layout", "_skerry_scalers", "_skerry_spreads"
 _HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_load_state_dict_post_hooks")
 
 
@@ -30,16 +28,11 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     """In place. The model keeps its parameters, its state dict, and what it computes in eval mode."""
     vars(model)[_LAYOUT] = layout
     accept_single_rows(model)
-    nesting, readings = Nesting(), Readings()
-    scalers = [(OutputScaler if each.outputs else InputScaler)(each, readings) for each in layout.scalings]
-    vars(model).update({_SCALERS: scalers, _READINGS: readings})
-    vars(model)[_SPREADS] = Spreads([each for each in scalers if isinstance(each, OutputScaler)], nesting)
+    scalers = [(OutputScaler if each.outputs else InputScaler)(each, model) for each in layout.scalings]
+    vars(model).update({_SCALERS: scalers, _SPREADS: Spreads([x for x in scalers if isinstance(x, OutputScaler)])})
     for scaler in scalers:
-        for path in scaler.scaling.modules:
-            scaler.attach(model.get_submodule(path), nesting)
-    if any(scaling.outputs for scaling in layout.scalings):
-        model.register_forward_pre_hook(nesting.enter)
-        model.register_forward_hook(nesting.leave, always_call=True)
+        for layer in scaler.layers:
+            scaler.attach(layer)
     return model
 
 
@@ -55,40 +48,26 @@ def is_scaled(model: nn.Module) -> bool:
     return not all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
 
 
-def scales_inputs(model: nn.Module) -> bool:
-    return any(not (scaler.scaling.outputs or scaler.scaling.fixed) for scaler in scalers_of(model))
-
-
-def readings_of(model: nn.Module) -> Readings:
-    return vars(model).get(_READINGS) or Readings()
+@contextmanager
+def without_planned_scales(model: nn.Module) -> Iterator[None]:
+    """Meanwhile the model computes what it did when it was traced. A made-up batch is far outside those scales."""
+    planned = [(scaler, scaler.values.clone()) for scaler in scalers_of(model) if scaler.scaling.planned]
+    for scaler, _ in planned:
+        scaler.values.copy_(torch.tensor(scaler.scaling.given or [[0.0], [1.0]]))
+    try:
+        yield
+    finally:
+        for scaler, values in planned:
+            scaler.values.copy_(values)
 
 
 def spreads_of(model: nn.Module) -> Spreads:
-    return vars(model).get(_SPREADS) or Spreads((), Nesting())
+    return vars(model).get(_SPREADS) or Spreads(())
 
 
 def in_spreads(model: nn.Module) -> AbstractContextManager[None]:
-    """Meanwhile a plain loss gives its value in the targets' spreads. Only for use once the scales are final."""
+    """Meanwhile a plain loss gives its value in the targets' spreads."""
     return spreads_of(model).counted(model)
-
-
-def column_name(model: nn.Module, part: str, column: int) -> str:
-    """`part` is the name of a scaling, or the place of a tensor in a batch."""
-    for scaling in (scaler.scaling for scaler in scalers_of(model) if scaler.scaling.name == part):
-        return f"{'target' if scaling.outputs else 'input'} {column} of the layer {scaling.modules[0] or 'itself'}"
-    sizes = {scaler.scaling.size for scaler in scalers_of(model) if not scaler.scaling.outputs}
-    return readings_of(model).name(int(part), column, sizes)
-
-
-def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True) -> None:
-    """Outside any fleet. No weight moves."""
-    for scaler in scalers_of(model):
-        scaler.measuring, scaler.follows_own = True, adopt
-    for batch in batches:
-        torch.autograd.backward(loss(model, batch))
-    for scaler in scalers_of(model):
-        scaler.measuring = False
-    model.zero_grad()
 
 
 def within_standardized(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> Tensor:
@@ -103,16 +82,17 @@ def within_standardized(loss: Loss, contract: Contract, model: nn.Module, batch:
                 "split that returns that very tensor, such as split=lambda batch: (batch[0], batch[1])."
             )
         targets = (tensors_by_place(rows)[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
-        for scaler in scalers_of(model):
-            targets = scaler.standardised(units, targets) if isinstance(scaler, OutputScaler) else targets
+        for scaler in (each for each in scalers_of(model) if each.scaling.outputs):
+            means, spreads = scaler.values.to(targets.device).view(2, *units.shape)
+            targets = (targets - means) / spreads
         rows = with_tensors(rows, {place: model.narrowed(targets)}) if len(rows) > 1 else rows
-    rows[0] = model.narrowed(model.features(rows[0]))
+    rows[0] = model.inputs(rows[0])
     return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
 
 
 def release(model: nn.Module) -> None:
     """Afterwards the model can be scripted, exported, or pickled and loaded without skerry."""
-    for name in (_LAYOUT, _SCALERS, _READINGS, _SPREADS):
+    for name in (_LAYOUT, _SCALERS, _SPREADS):
         vars(model).pop(name, None)
     for module in model.modules():
         if _is_ours(vars(module).get("forward")):
@@ -126,4 +106,4 @@ def release(model: nn.Module) -> None:
 
 def _is_ours(function: object) -> bool:
     function = function.func if isinstance(function, partial) else function
-    return str(getattr(function, "__module__", "")).startswith("skerry.")
+    return function is not clamp_first_input and str(getattr(function, "__module__", "")).startswith("skerry.")

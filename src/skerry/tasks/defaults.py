@@ -21,7 +21,8 @@ from skerry.formats.plan import Kind
 from skerry.tasks.checks.shapes import inputs_refusal, shape_refusal
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import Classes, Contract, likeliest_class
-from skerry.tasks.objective import Objective, has_class_axis, line_up
+from skerry.tasks.objective import Objective, counted, has_class_axis, line_up
+from skerry.tasks.scaling.scaler import SQUARED, Slopes
 from skerry.tasks.undo import modes_kept, random_state_kept
 
 SAMPLED_ROWS, SAMPLED_BATCHES = 128, 32  # to tell flags from quantities
@@ -60,6 +61,11 @@ class Criterion:
         return next((kind for kind, losses in kinds.items() if self._which in losses), None)
 
     @property
+    def slopes(self) -> Slopes:
+        is_bounded = self._which in (nn.SmoothL1Loss, nn.HuberLoss, functional.smooth_l1_loss, functional.huber_loss)
+        return (1.0, 1.0) if self._which in (nn.L1Loss, functional.l1_loss) else (0.0, 1.0) if is_bounded else SQUARED
+
+    @property
     def contract(self) -> Contract:
         """The stated one, with the outputs and the missing label that such a loss implies."""
         contract, settings = self._stated, getattr(self._given, "keywords", None) or vars(self._given)
@@ -86,7 +92,9 @@ class Criterion:
                 raise BadInput(f"{self._task_name}: the model returns {shapes}. Return the targets' shape.")
             outputs = widened(outputs)  # half precision would round the targets
             targets = targets.reshape(outputs.shape).to(outputs.dtype)  # or a column would broadcast against a row
-        return self._given(outputs, targets)
+        if self.kind != "quantities":
+            return self._given(outputs, targets)
+        return counted(model, lambda: self._stated.scores(parts.run(model)), outputs, targets, self._given)
 
 
 def sample_batches(data: Data) -> Iterator[Any]:

@@ -37,6 +37,7 @@ from skerry.tasks.defaults import Criterion, UnclearKind, default_kind, is_from_
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import find_contract, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.scaling.scaler import SQUARED
 from skerry.tasks.targets import Targets
 from skerry.tasks.tracing.rewrites import Projection
 from skerry.tasks.undo import random_state_kept, seed_random_state
@@ -80,6 +81,7 @@ class Task:
         self.decides_for_all = True  # it does not at such a site
         self.loss: Loss | None = None
         self.has_opaque_loss = False  # nothing but a contract can say what that loss takes the outputs for
+        self.slopes = SQUARED  # of its loss, if it predicts quantities
         if (loss := self._hook("loss")) is not None:
             self._take_loss(loss)
         elif self.kind == "other":
@@ -102,7 +104,7 @@ class Task:
         implied: Predicts | None = None
         if Criterion.is_one(loss):
             loss = criterion = Criterion(loss, self.contract, self.name)
-            self.contract, implied = criterion.contract, criterion.kind
+            self.contract, implied, self.slopes = criterion.contract, criterion.kind, criterion.slopes
         elif not self.contract.has_split:
             self.contract = replace(self.contract, split=only_pairs)
         self.loss, self.has_opaque_loss = partial(within_standardized, loss, self.contract), implied is None

@@ -1,14 +1,12 @@
 """The model that every site starts from, and its state as the torch-free parts see it."""
 
-import copy
 import logging
 import math
 import random
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
-from itertools import islice
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -20,36 +18,41 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from skerry.data.batches import Data, for_model, shuffled
+from skerry.data.batches import Data, shuffled
 from skerry.data.devices import tolerated
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.lineage import Form, Names
 from skerry.tasks.checks.losses import unstated_refusal
-from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
+from skerry.tasks.checks.readings import plan_refusal
+from skerry.tasks.conversion import convert, converted_for, is_scaled, release, scalers_of
 from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.defaults import UnclearKind
 from skerry.tasks.lineage.fingerprint import Inputs, fingerprint_of, made_up_state
-from skerry.tasks.lineage.inheritance import Heir, check_columns
-from skerry.tasks.lineage.parent import Parent, layer_of, new_columns
+from skerry.tasks.lineage.inheritance import Heir
+from skerry.tasks.lineage.parent import Parent
 from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
+from skerry.tasks.planned_scales import Sample, frozen, measured, samples, stated
 from skerry.tasks.portable import PortableArithmetic
+from skerry.tasks.ranges.slopes import slopes_of
+from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.scaling.standardized import Standardized, clamps_in
 from skerry.tasks.switching import check_modes_keep_weights
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.tasks.undo import modes_kept, random_state_kept
 from skerry.tasks.weights import check_patterns
-from skerry.tensors.scales import Scales, fold, unfold
+from skerry.tensors.scales import fold, unfold
 from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
-MEASURED_BATCHES, TRIED_SITES = 32, 8
+TRIED_SITES = 8
 UNLIKE = "init_from: this run does not surely start as its parent: %s. It will not be compared with the parent."
 NO_KEPT_ROWS = (
     "init_from: no site kept rows when %s was made, so the model will forget any fault or season that this month "
@@ -72,54 +75,81 @@ def initial_model(
 ) -> nn.Module:
     """The same weights at every site, traced and ready to train in a fleet.
 
-    Tracing may look at the rows of `site`. If those do not show what the task predicts, the rows of `others` may.
+    Tracing may look at the rows of `site`. Those of `others` may show what the task predicts, and set the scales.
     """
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
-    sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
+    heldout, own = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
+    sources: list[Callable[[], Data | None]] = [cache(heldout), cache(own)]
     twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
     check_patterns(task.contract, model, task.name)
     if parent:
         _check_contract_goes_on(task, parent)
-    _settle_kind(task, twin, [*reversed(sources), *(partial(task.site_data, each) for each in others)])
+    all_sources = sources[::-1]
+    all_sources += (partial(task.site_data, each) for each in others)
+    _settle_kind(task, twin, all_sources)
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
     layout = traced(layout_of(model), model, task.traced_loss, [partial(_first_batch, source) for source in sources])
     _check_state_suffices(task, model, twin, layout)
-    layout = layout if standardize else layout.unscaled
+    layout = layout if standardize or isinstance(model, Standardized) else layout.unscaled
     if parent:
         heir = Heir(
             parent, twin, partial(load_state, twin), Inputs.of(twin, layout.probe), partial(_any_batch, task, sources)
         )
         layout = replace(layout, inherited=heir.inheritance())
-    given = parent.scales_for(layout) if parent else {}
-    if parent and parent.scales and layout.inheritance.added and not heir.is_by_names:
-        check_columns(parent, layout, _measured(task, model, layout, sources))
-    if given and parent and not parent.scales:
-        loaded = {each.weights[0][0] for each in layout.scalings}
-    unknown = {name for name in given if parent and not parent.records(name)}  # as if it was trained elsewhere
-    measured = _measured(task, model, layout, sources) if unknown else {}
-    given = {name: measured.get(name, ()) if name in unknown else each for name, each in given.items()}
-    scalings = (replace(each, given=given.get(each.name, ())) for each in layout.scalings)
-    scalings = (replace(each, new=new_columns(layout, each)) for each in scalings)
-    layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
-    if parent:
-        trained = {each.name.rpartition(".")[0] for each in layout.tensors if each.trainable}
-        lacks = not all(given.values()) or not trained.isdisjoint(map(layer_of, parent.idle_scales(layout)))
-        layout = replace(layout, inherited=replace(layout.inheritance, lacks_scales=lacks))
-    state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
-    load_state(convert(model, layout), state)
+    read = samples(task, all_sources if standardize or layout.scalings else ())
+    layout, sample = _with_scales(task, model, layout, parent, loaded, read)
+    state = _state_in(layout, model, parent)
+    _load(task, model, layout, state)
+    if sample and task.has_opaque_loss and (found := slopes_of(model, task.meaning, sample[0])):
+        gains = dict.fromkeys((each.scaling.name for each in found), float(f"{sum(map(sum, found.values())):.3g}"))
+        layout = layout.with_scalings(replace(each, gain=gains.get(each.name, 0.0)) for each in layout.scalings)
+        _load(task, model, layout, state)
     if parent and parent.growth and (probe := layout.probe):  # it was traced before the weights had their places
         layout = replace(layout, probe=make_probe(model, task.traced_loss, probe.example, probe.integers))
-        release(model)
-        load_state(convert(model, layout), state)
-    note_targets(task, model)
+        _load(task, model, layout, state)
+    if standardize and sample and (refusal := plan_refusal(model, task.meaning, sample, task.name)):
+        raise refusal
     return model
 
 
-def note_targets(task: Task, converted: nn.Module) -> None:
-    readings = readings_of(converted)
-    readings.has_real_targets, readings.has_logits = task.targets.real is not None, task.kind in ("classes", "flags")
+def _with_scales(
+    task: Task, model: nn.Module, layout: Layout, parent: Parent | None, loaded: set[str], read: Iterator[Sample]
+) -> tuple[Layout, Sample]:
+    """Also returns the batches that they suit. Weights that were trained in unknown scales get measured ones."""
+    own, inherited = stated(model, layout), parent.scales_for(layout) if parent else {}
+    found, sample = measured(task, convert(model, layout), read)
+    release(model)
+    given = own | {name: each for name, each in inherited.items() if parent and parent.records(name)}
+    given = {name: found.get(name, ()) for name in inherited} | given
+    if inherited and parent and not parent.scales:
+        loaded = {each.weights[0][0] for each in layout.scalings}
+    is_unlike = bool(layout.inheritance.unlike)
+    scalings = (
+        frozen(x, given, found, parent.news_in(layout, x) if parent else (), is_unlike) for x in layout.scalings
+    )
+    layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
+    return layout, sample
+
+
+def _state_in(layout: Layout, unconverted: nn.Module, parent: Parent | None) -> State:
+    """New weights count as standardised already, so the planned scales take effect without changing any."""
+    given = {each.name: each.given for each in layout.scalings if each.given}
+    state = parent.state(layout) if parent else unfold(layout, state_of(unconverted), given)
+    return {**state, **{each.name: np.array(each.planned, np.float32) for each in layout.scalings if each.planned}}
+
+
+def _load(task: Task, model: nn.Module, layout: Layout, state: State) -> None:
+    release(model)
+    load_state(convert(model, layout), state)
+    note_loss(task, model)
+
+
+def note_loss(task: Task, converted: nn.Module) -> None:
+    for scaler in scalers_of(converted):
+        if isinstance(scaler, OutputScaler) and scaler.slopes:
+            scaler.slopes = task.slopes
 
 
 def _settle_kind(task: Task, model: nn.Module, sources: Iterable[Callable[[], Data | None]]) -> None:
@@ -164,10 +194,10 @@ def parent_of(unconverted: nn.Module, init_from: str | Path | None) -> Parent | 
 
 
 def initial_state(unconverted: nn.Module, layout: Layout, init_from: str | Path | None) -> State:
-    if (parent := parent_of(unconverted, init_from)) is None:
-        return unfold(layout, state_of(unconverted), {})
-    scalings = (replace(each, given=parent.scales[each.name]) if each.fixed else each for each in layout.scalings)
-    return parent.state(layout.with_scalings(scalings))
+    if parent := parent_of(unconverted, init_from):
+        scalings = (replace(each, given=parent.scales[each.name]) if each.fixed else each for each in layout.scalings)
+        layout = layout.with_scalings(scalings)
+    return _state_in(layout, unconverted, parent)
 
 
 def restore(model: nn.Module) -> None:
@@ -189,15 +219,34 @@ def unconverted_model(task: Task, seed: int) -> nn.Module:
     return model
 
 
+def model_with_scales(task: Task, layout: Layout, seed: int) -> nn.Module:
+    """With new weights and the plan's scales, for a trial at a site that may not have the parent yet."""
+    model = unconverted_model(task, seed)
+    scales = {
+        each.name: np.array(values, np.float32) for each in layout.scalings if (values := each.planned or each.given)
+    }
+    _load(task, model, layout, {**unfold(layout, state_of(model), stated(model, layout)), **scales})
+    return model
+
+
+def tried_sites(count: int) -> range:
+    return range(0, count, math.ceil(count / TRIED_SITES))
+
+
 def fleets_model(fleet: Fleet, task: Task) -> nn.Module:
-    training, count = fleet.training, len(fleet.sites)
-    first, *others = (fleets_site(fleet, index) for index in range(0, count, math.ceil(count / TRIED_SITES)))
+    training = fleet.training
+    first, *others = (fleets_site(fleet, index) for index in tried_sites(len(fleet.sites)))
     return initial_model(task, fleet.run.seed, training.init_from, first, training.standardize, others)
 
 
 def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
     model = fleets_model(fleet, task := fleets_task(fleet))
-    check_fleets_rows(fleet, task, model)
+    if fleet.training.keep_outliers and scalers_of(model) and not clamps_in(model):
+        raise BadInput(
+            "training.keep_outliers needs a model that clamps its readings, or those sites would ruin it. Delete the "
+            "line, and give ranges that cover all sites: return skerry.Standardized(model, features=[(low, high), ...])"
+        )
+    check_fleets_rows(fleet, task)
     return _described(task, model, fleet.training.init_from)
 
 
@@ -333,21 +382,6 @@ def _loaded_weights(model: nn.Module, twin: nn.Module) -> set[str]:
     """Those that `build_model` does not draw at random. It has loaded them, so they expect the units that they know."""
     ours, others = dict(model.named_parameters()), twin.state_dict()
     return {name for name, values in ours.items() if values.equal(others[name]) and values.any()}
-
-
-def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Callable[[], Data | None]]) -> Scales:
-    """On the first of these rows that can be read here. Empty if none can."""
-    for read in sources:
-        with suppress(BadInput), task.blamed("measuring the scales"), torch.random.fork_rng(devices=[]):
-            if (data := read()) is not None:
-                trial = convert(copy.deepcopy(model), layout).train()
-                note_targets(task, trial)
-                batches = (for_model(batch, model) for batch in islice(shuffled(data, 32, [0]), MEASURED_BATCHES))
-                measure_scales(trial, task.objective(model, data).loss, batches, adopt=False)
-                for scaler in scalers_of(trial):
-                    scaler.adopt(scaler.fitting)
-                return {each.scaling.name: tuple(map(tuple, each.values.tolist())) for each in scalers_of(trial)}
-    return {}
 
 
 def _any_batch(task: Task, sources: Sequence[Callable[[], Data | None]]) -> tuple[object, Names | None]:

@@ -10,6 +10,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import torch
@@ -18,7 +19,6 @@ from torch.nn import functional
 
 from skerry.data.batches import IGNORED, Data, Table, label_counts
 from skerry.data.devices import ranges_checked, tolerated
-from skerry.data.nested import leaves
 from skerry.data.types import widened
 from skerry.formats.plan import Kind
 from skerry.tasks.contract import PLAIN, Contract, Parts
@@ -27,7 +27,7 @@ from skerry.tasks.undo import buffers_kept, modes_kept
 Loss = Callable[[nn.Module, Any], Tensor]
 Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes or flags, given the labels
 
-_SHIFTS = "_skerry_shifts"  # an attribute of the model
+_SHIFTS, SPREADS = "_skerry_shifts", "_skerry_counted_spreads"  # attributes of the model
 
 
 @dataclass(frozen=True)
@@ -57,16 +57,6 @@ class Objective:
     def targets(self, batch: Any) -> Tensor:
         return self.parts(batch).targets
 
-    def readings(self, batch: Any) -> Any:
-        """The batch as a site measures it: the model's inputs, and then the targets, with gaps for missing ones."""
-        is_as_written = not self.contract.has_split and self.contract.missing is None
-        if is_as_written or not (parts := self.contract.parts(batch)):
-            return batch
-        inputs = (each for each in leaves((parts.args, parts.kwargs)) if each is not parts.targets)
-        targets = self._as_usual(parts.targets)
-        is_whole = targets.is_floating_point() and not parts.targets.is_floating_point()  # so they are no readings
-        return *inputs, targets.nan_to_num(IGNORED).long() if is_whole else targets
-
     def outputs(self, model: nn.Module, parts: Parts) -> Tensor:
         with ranges_checked(model):
             outputs = widened(self.contract.scores(parts.run(model)))
@@ -78,7 +68,8 @@ class Objective:
         with ranges_checked(model):
             if self.own_loss is not None:
                 return self.own_loss(model, batch)
-            return self.of_outputs(self.outputs(model, parts := self.parts(batch)), parts.targets, adjust)
+            run = partial(self.outputs, model, parts := self.parts(batch))
+            return counted(model, run, run(), parts.targets, partial(self.of_outputs, adjust=adjust))
 
     def evaluated(self, model: nn.Module, batch: Any) -> float:
         """Some losses take gradients themselves, or exist only in training mode. The model's parts keep their mode."""
@@ -95,7 +86,8 @@ class Objective:
         if self._has_classes(outputs, targets):
             losses = functional.cross_entropy(outputs.flatten(0, -2), targets.flatten().long(), reduction="none")
         else:
-            losses = self._of_values(outputs, targets.nan_to_num().to(outputs).reshape(outputs.shape), reduction="none")
+            run, targets = partial(self.outputs, model, parts), targets.nan_to_num().to(outputs).reshape(outputs.shape)
+            losses = counted(model, run, outputs, targets, partial(self._of_values, reduction="none"))
         return (losses.reshape(known.shape) * known).sum(1) / known.sum(1).clamp(min=1)
 
     def of_outputs(self, outputs: Tensor, targets: Tensor, adjust: Adjust | None = None) -> Tensor:
@@ -147,6 +139,17 @@ def shifted_outputs(model: nn.Module, shifts: Sequence[Callable[[Tensor], Tensor
         vars(model)[_SHIFTS] = before
         if not before:
             del vars(model)[_SHIFTS]
+
+
+def counted(
+    model: nn.Module, run: Callable[[], Tensor], outputs: Tensor, targets: Tensor, loss: Callable[..., Tensor]
+) -> Tensor:
+    """The loss of the outputs that `run` has given. Within `in_spreads`, its value counts errors in spreads."""
+    value = loss(outputs, targets)
+    if (spreads_of := vars(model).get(SPREADS)) is None or not line_up(outputs, targets):
+        return value
+    spreads = spreads_of(run, outputs)
+    return value - value.detach() + loss(outputs.detach() / spreads, targets.reshape(outputs.shape) / spreads)
 
 
 def are_known(targets: Tensor) -> Tensor:

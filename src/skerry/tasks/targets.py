@@ -14,13 +14,12 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, Rows, for_model, take
 from skerry.data.devices import on_host, tolerated
-from skerry.data.nested import with_parts
+from skerry.data.nested import tensors_by_place, with_parts, with_tensors
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.formats.target_range import LINE_TO_ADD, TargetRange
 from skerry.tasks.objective import Objective
-from skerry.tasks.scaling.meter import MOST_COLUMNS, TRIMMED, Flags, Meter, Range, Sample, Values, are_codes
-from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place, with_tensors
+from skerry.tasks.scaling.far import MOST_COLUMNS, TRIMMED, Flags, Range, Sample, Values, are_codes
 from skerry.tasks.undo import buffers_kept, random_state_kept
 
 LEAST_FAR_ROWS, LEAST_FAR_SHARE = 3, 0.001  # fewer do not stop a site that is training: clipping absorbs them
@@ -88,23 +87,16 @@ class Targets:
         order[outside] = kept[torch.arange(count := int(outside.sum())) % len(kept)]
         return _reordered(batch, order), count
 
-    def unused(self, batch: Any) -> set[int]:
-        """The places of the floats that the loss makes no use of."""
-        return {at for at in floats_by_place(batch) if (found := self._slopes(batch, at)) and found[0] is None}
-
     def slopes(self, batch: Any, place: int) -> Tensor | None:
         """Of the loss by each value of one tensor. They are 0 where it is masked, and None if autograd cannot tell."""
-        return next(iter(self._slopes(batch, place)), None)
-
-    def _slopes(self, batch: Any, place: int) -> tuple[Tensor | None, ...]:
         with tolerated(), on_host(), torch.inference_mode(False), torch.enable_grad(), random_state_kept():
             batch = for_model(with_tensors(batch, {place: _as_floats(tensors_by_place(batch)[place])}), self._model)
-            copies = {at: each.detach().clone() for at, each in floats_by_place(batch).items()}
+            copies = {at: each.detach().clone() for at, each in tensors_by_place(batch).items()}
             source = copies[place].requires_grad_()
             with buffers_kept(self._model):
                 loss = self.meaning().loss(self._model, with_tensors(batch, copies | {place: source.clone()}))
-            return torch.autograd.grad(loss, source, allow_unused=True)
-        return ()
+            return torch.autograd.grad(loss, source, allow_unused=True)[0]
+        return None
 
     @cached_property
     def _model(self) -> nn.Module:
@@ -156,13 +148,6 @@ class FarTargets:
         if cells.any():
             self.far_rows += int(cells.reshape(len(cells), -1).any(1).sum())
             self.example = float(values[cells][0])
-
-    def see_compared(self, meter: Meter) -> None:
-        """For batches in which no tensor is plainly the targets: what a last layer's outputs were compared with."""
-        if self.targets.real is None and not self.rows and (far := meter.measures.far_share).any():
-            rows, column = meter.sample.rows, int(far.argmax())
-            self.rows, self.far_rows = len(rows), round(far[column] * len(rows))
-            self.example = float(rows[Range.of(rows).far(rows)][0])
 
     def _values(self, batch: Any) -> Tensor | None:
         meaning = self.targets.meaning()

@@ -1,8 +1,9 @@
 """Running a user's code without leaving a mark on the model, or on the process's random generators."""
 
 import random
+import sys
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -29,6 +30,11 @@ def buffers_kept(model: nn.Module) -> Iterator[None]:
         for name, buffer in model.named_buffers():
             if name in buffers:
                 buffer.data = buffers[name]
+
+
+def eagerly() -> AbstractContextManager[object]:
+    """Meanwhile a compiled model runs as it was written, so that new hooks take effect and compile nothing."""
+    return torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
 
 
 def random_state(*, of_gpus: bool = True) -> dict[str, Any]:

@@ -16,7 +16,7 @@ from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import SiteInfo, Task, load_task
-from skerry.tasks.model import initial_state, layout_of, load_state, note_targets, state_of, unconverted_model
+from skerry.tasks.model import initial_state, layout_of, load_state, note_loss, state_of, unconverted_model
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.probe import difference
 from skerry.tasks.undo import random_state_kept
@@ -151,7 +151,7 @@ def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, i
     check_layout(start_observers(model), layout, place)
     state = initial()
     load_state(convert(model, layout), state)
-    note_targets(task, model)
+    note_loss(task, model)
     if layout.probe and (problem := difference(model, task.traced_loss, layout.probe)):
         release(model)
         raise BadInput(f"{place} at {bundle.name} computes another function than the planned one: {problem}. {_ADVICE}")

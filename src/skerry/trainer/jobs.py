@@ -24,14 +24,14 @@ from skerry.tasks.counting import hiding_rows
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
+from skerry.tasks.ranges.measuring import sampled
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.feed import task_batches
-from skerry.trainer.initial import build_model, has_begun, site_task
+from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.personalising import personalise
-from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, keeping_of, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
@@ -80,11 +80,6 @@ def train(bundle: Bundle, device: str) -> None:
         far = FarTargets(task.targets, sample := sampled(data))
         for batch in sample:
             far.see(batch)
-        is_in_doubt = plan.training.standardize and not far.are_many  # which the site will say once it has joined
-        unscaled = is_in_doubt and is_better_unscaled(
-            task, model, objective, sample, trial_s(plan), has_begun=partial(has_begun, bundle)
-        )
-        del sample
         pretrained = bundle.settings.parent is not None
         counts = objective.class_counts(data)
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
@@ -112,7 +107,8 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
-        run.intake.take_task(far, unscaled=unscaled)
+        run.intake.take_task(far, objective, sample)
+        del sample
         watch = RowWatch(gradients.own_training_rows, rows)
         loader = partial(task_batches, data, watch, plan.training.batch_size, seed)
         for indexes, batch in run.batches(loader):

@@ -119,7 +119,6 @@ class LossCheck:
         if not (0 < _length(found) < float("inf")):
             return None
         for ours, theirs in zip(scalers_of(twin), scalers_of(self._model), strict=True):
-            ours.values.copy_(theirs.values)
             if isinstance(ours, OutputScaler) and isinstance(theirs, OutputScaler):
                 ours.load_state_dict(theirs.state_dict())
         self._found, device = DIFFERS, device_of(twin.to(device_of(self._model))).type

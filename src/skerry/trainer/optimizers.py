@@ -18,7 +18,6 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from skerry.data.nested import leaves
 from skerry.learning.gradient_mean import GradientMean
-from skerry.tasks.conversion import scalers_of
 from skerry.trainer.habits import Constraints, Rivalry
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then is not waited for
@@ -43,7 +42,6 @@ class OptimizerWatch:
         self.before_step: Callable[[list[Tensor]], None] = lambda _: None  # gets parameters that have their gradients
         self.before_update: Callable[[Optimizer], None] = lambda _: None  # before a step that moves the weights
         self._named, self._weights = set(named), set(model.parameters())
-        self._scalers = scalers_of(model)
         self._watched: dict[Optimizer, _Watched] = {}
         self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
         self._updates_before = 0
@@ -69,13 +67,9 @@ class OptimizerWatch:
         self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
         self._has_moved = False
         self.constraints.measure()
-        for scaler in self._scalers:
-            scaler.begin_batch()
 
     def end_batch(self) -> None:
         self._in_batch = False
-        for scaler in self._scalers:
-            scaler.end_batch()
         self.constraints.bounds.end_batch()
         self.constraints.compare()
 

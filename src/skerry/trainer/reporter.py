@@ -87,8 +87,7 @@ class Reporter:
         problems = self.problem or self._checkpointer.problem, failures if self._pass_errors else None
         # A loop may not have shown its rows yet, and the daemon would keep the problem.
         is_early = self.state == "failed" or (self.state not in _FROZEN and self._trainee.feed.drawn < self._least_rows)
-        refusal = self._trainee.mixer.scales.refusal if is_early else self._trainee.refusal
-        awaits_verdict = self._trainee.mixer.scales.awaits_verdict
+        refusal = self._trainee.earlier_refusal if is_early else self._trainee.refusal
         status = TrainerStatus(
             state=self.state,
             problem=printable(refusal or "; ".join(filter(None, problems))) or None,
@@ -109,7 +108,7 @@ class Reporter:
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
             data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes(), *filter(None, [self.doubt])))),
-            readiness="untrained" if self._trainee.may_show_a_row else "unjudged" if awaits_verdict else "ready",
+            readiness="untrained" if self._trainee.may_show_a_row else "ready",
         )
         if self._trainee.may_show_a_row:
             status = replace(status, loss=None, accuracy=None, score=None)

@@ -27,7 +27,6 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.statistics.scales import MEND_SHARE
 from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
@@ -98,8 +97,8 @@ class Run(Recording):
             if loop.stated_rows is None:
                 self._weigh(max(trainee.rows, checkpoint.label.weight))
             trainee.resume(checkpoint)
-            link.emit("resumed", steps=trainee.steps, is_refused=bool(checkpoint.label.refused))
-            self._frozen |= trainee.has_frozen
+            link.emit("resumed", steps=trainee.steps)
+            self._frozen |= trainee.has_frozen or bool(trainee.earlier_refusal)
         self._lacks_rows = False
         self._check_rows()
         self._follower = Follower(bundle, trainee, self._inbox.offer, self._reporter.report_if_due)
@@ -148,7 +147,7 @@ class Run(Recording):
             if isinstance(batch, Exception):
                 self.skip(batch)
             else:
-                with self._source.watching(batch):
+                with self._source.watching(batch), self.intake.watching(batch):
                     yield batch
             self._end_step()
         self._freeze()
@@ -227,6 +226,8 @@ class Run(Recording):
 
     def _take_loop(self, loop: OwnLoop) -> None:
         self._trainee.batch_rows = loop.batch_rows
+        if loop.gradients and self._plan.align and not self._has_begun:
+            self.intake.take_loop(loop.gradients.training_rows)
         self._source.take_gradients(loop.gradients)
         self.record_problem(loop.warning or (loop.gradients.problem if loop.gradients else None))
         self._source.check_loss(self.record_problem)
@@ -258,8 +259,6 @@ class Run(Recording):
         elif not self._frozen:
             while self._elapsed_s() < 0:
                 self._inbox.listen(-self._elapsed_s())
-            if self._clock_progress() < MEND_SHARE:
-                self._trainee.mixer.scales.check_anew()
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
 
@@ -327,8 +326,7 @@ class Run(Recording):
         while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
             if self._stepped and self._checkpointer.is_due() and not (self._trainee.is_mid_update or self._relapses):
                 self._checkpoint()
-            if lacks_model := self._trainee.mixer.lacks_model:
-                self._trainee.mixer.scales.wait(self.progress)
+            lacks_model = self._trainee.mixer.lacks_model
             wait_s = (self._pace.end_s if lacks_model else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
                 return not lacks_model
@@ -338,7 +336,6 @@ class Run(Recording):
     def _end_step(self) -> None:
         if self._step_began_s is None:
             return
-        self._trainee.shocks.is_due &= self._optimizers.is_accumulating
         self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
         self._optimizers.end_batch()
         self._check_constraints()
@@ -384,9 +381,6 @@ class Run(Recording):
         if self._owes_mixer:
             self._owes_mixer = False
             self._trainee.mixer.after_step(self.progress, momentum=not self._optimizers.rivalry)
-            if self._trainee.mixer.scales.has_new_data:  # so its steps on the old are of no use
-                self._link.emit("started_over", from_steps=self.steps)
-                self._go_back_to(None)
             self._follow_mixer()
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
@@ -405,7 +399,7 @@ class Run(Recording):
             self._inbox.listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
-        self._trainee.mixer.finish(self.progress)
+        self._trainee.mixer.finish()
         if changed:
             self._write_last_checkpoint()
         self._checkpointer.wait()

@@ -21,15 +21,13 @@ from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.resting import Unmoved
 from skerry.learning.shocks import Shocks
-from skerry.learning.statistics.panel import Profile
-from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
 from skerry.planning.gossip import partner
+from skerry.tasks.checks.readings import spike_note
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state, set_random_state
-from skerry.tensors.scales import Scales
 from skerry.tensors.state import State
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
@@ -76,20 +74,20 @@ class Trainee:
         site: int = 0,
     ) -> None:
         self.model, self.rows = model, rows
-        self._profile = Profile(site, 0, {}, kept=plan.sites[site].name in plan.training.keep_outliers)
+        self._site = site
+        self.earlier_refusal: str | None = None  # by a release up to 0.13.0, or at the cutoff
         self.feed = Feed(
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
         self.batch_rows: int | None = None  # of a user's loop
         self.classes = ClassCounter()
-        self.left_out, self.shocks = LeftOut(), Shocks()
+        self.left_out, self.shocks = LeftOut(), Shocks(model)
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra, self.frozen = dict(extra), Frozen(model, plan.layout)
         self._built = Built(self._named_optimizers())
         self._devices = _devices(model)
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
-        self.suits: Callable[[Scales], bool] = lambda _: False  # whether its readings do
         self.is_barred: bool | None = None  # as in its status
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
@@ -100,8 +98,8 @@ class Trainee:
 
     @property
     def refusal(self) -> str | None:
-        """Why the site must train no shared weight, if its readings are far from the fleet's, or too few."""
-        return self.mixer.scales.refusal or (
+        """Why the site must train no shared weight, as when its rows are too few."""
+        return self.earlier_refusal or (
             FEW_ROWS.format(self._plan.training.least_rows) if self.may_show_a_row else None
         )
 
@@ -116,12 +114,7 @@ class Trainee:
         self.mixer.weigh(rows)
 
     def notes(self) -> list[str]:
-        return [*self.left_out.notes(), *self.mixer.scales.notes()]
-
-    def vote(self, *, unscaled: bool) -> None:
-        """On the fleet's scales. Call it before the first batch."""
-        self._profile = replace(self._profile, unscaled=unscaled)
-        self.mixer.scales.vote(self._profile)
+        return [*self.left_out.notes(), *filter(None, [spike_note(self.model)])]
 
     @property
     def is_mid_update(self) -> bool:
@@ -163,7 +156,6 @@ class Trainee:
             age=mixer.age,
             training=round(FULL_TRAINING * min(1, max(mixer.age, done))),
             peers=dict(self._peers),
-            doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         unmoved = self.unmoved.encode()
@@ -276,7 +268,7 @@ class Trainee:
         self.soundness, self.unmoved = Soundness(self.model, self._plan.layout), Unmoved(self.model)
         if isinstance(self._optimizer, FleetSGD):
             self._optimizer.before_step = self.unmoved.before_step
-        plan, others, site = self._plan, self._extra.values(), self._profile.site
+        plan, others, site = self._plan, self._extra.values(), self._site
         self.mixer = Mixer(
             plan.gossip,
             plan.seed,
@@ -288,24 +280,23 @@ class Trainee:
             site=site,
             is_quorum=partial(_is_quorum, Topology(plan.cells), site),
         )
-        self.mixer.scales.vote(self._profile)
         self.mixer.on_mix = self._meet
         if plan.align:
             self.mixer.classes = lambda: self.classes.shares
 
     def _meet(self, number: int, greeting: Greeting) -> None:
-        if (peer := partner(self._plan, number, self._profile.site)) is not None:
+        if (peer := partner(self._plan, number, self._site)) is not None:
             self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         self._peers, self._met = checkpoint.label.peers | self._peers, checkpoint.label.met | self._met
         load_state(self.model, checkpoint.weights)
         self.unmoved.resume(checkpoint.label.unmoved)
-        self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
+        self.steps, self.earlier_refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:
             return {}
         if (checkpoint.label.refused or "").startswith(FEW_ROWS.partition("{")[0]):  # more rows may follow
-            self.mixer.scales.refusal = None
+            self.earlier_refusal = None
         rest: dict[str, Any] = unflatten(checkpoint.rest)
         if self._plan.version == 1:  # it guessed its core, so the optimizer's state and gossip's may fit no other
             if rest["mixer"]:

@@ -7,9 +7,8 @@ from functools import cache
 import torch
 from torch import nn
 
-from skerry.data.batches import Data, for_model, shuffled, shuffled_with_indexes
+from skerry.data.batches import Data, shuffled_with_indexes
 from skerry.learning.recipe import Recipe
-from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.trainer.stepper import Stepper
@@ -32,7 +31,6 @@ def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective,
     """To read one batch, and to update the weights by it. The model is changed."""
     times_s: list[float] = []
     with task.blamed("a training step"):
-        measure_scales(model, objective.loss, [for_model(next(shuffled(data, batch_size, [0])), model)])
         counts = objective.class_counts(data)
         recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, contract=task.contract)
         stepper = Stepper(model, recipe, data)

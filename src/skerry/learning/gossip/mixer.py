@@ -34,7 +34,6 @@ from skerry.learning.gossip.strides import Stride, Strides
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import RestingInGossip
 from skerry.learning.statistics.buffers import FleetBuffers
-from skerry.learning.statistics.scales import FleetScales, asks
 from skerry.learning.statistics.shared import SharedStatistic
 from skerry.planning.gossip import CATCH_UP_PARTS
 
@@ -54,17 +53,15 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     part: Annotated[int, Meta(ge=0, lt=CATCH_UP_PARTS)] | None  # asks for that part of the model instead
     statistics: list[bytes]
     body: bytes = b""
-    scales: bytes = b""
     site: int = 0
     classes: bytes = b""  # the site's own, for a seal from which it may be missing
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
-    scaled_by: bytes = b""  # the digest of its scales. The last two are mostly empty, and then left off
-    resting: bytes = b""
+    resting: bytes = b""  # mostly empty, and then left off
 
 
 def _encoded(greeting: Greeting) -> bytes:
-    return encode(greeting if greeting.resting else astuple(greeting)[: -1 if greeting.scaled_by else -2])
+    return encode(greeting if greeting.resting else astuple(greeting)[:-1])
 
 
 class Tally(Struct):
@@ -108,7 +105,6 @@ class Mixer:
         self._gauge = next((each.gauge for each in self._statistics if isinstance(each, Recipe)), None)
         self._buffers = FleetBuffers(model, gossip, rows)
         self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
-        self.scales = FleetScales(model, gossip)
         self.core = Core(model, gossip.core_values or None, gossip.least_width or None)
         self.core.confine(optimizer)
         self._resting = RestingInGossip(model)
@@ -138,7 +134,7 @@ class Mixer:
     @property
     def behind(self) -> bool:
         """While a site is behind, `lead` fetches a part of the peer's model, in any round and from any peer."""
-        return self._catch_up.wanted is not None and not self.scales.refusal
+        return self._catch_up.wanted is not None
 
     @property
     def lacks_model(self) -> bool:
@@ -155,7 +151,7 @@ class Mixer:
         return self.may_contribute_at(self._progress)
 
     def may_contribute_at(self, clock_progress: float) -> bool:
-        return not self.scales.refusal and self._catch_up.may_contribute(clock_progress)
+        return self._catch_up.may_contribute(clock_progress)
 
     @property
     def typical_weight(self) -> float:
@@ -180,7 +176,6 @@ class Mixer:
 
         The two differ where progress is counted in steps.
         """
-        self.scales.before_step(progress)
         self.strides.restart()
         rounds_gone = int(progress * self._plan.rounds)
         self._tally.sent_bytes = max(self._tally.sent_bytes, rounds_gone * self._plan.round_bytes)
@@ -190,7 +185,6 @@ class Mixer:
         self._progress = progress
         self.core.after_step()
         self.strides.after_step()
-        self.scales.after_step(progress)
         spent = self._tally.sent_bytes / (self._plan.rounds * self._plan.round_bytes or 1)
         self._buffers.after_step(max(progress, spent))  # they must settle before gossip runs out of bytes
         silence = progress * self._plan.rounds - self._tally.last_round
@@ -199,9 +193,8 @@ class Mixer:
         rate = float(self._optimizer.param_groups[0].get("lr") or 0)
         self._outer_step.after_step(progress, rate, trust if momentum and not self.strides.is_held else 0.0)
 
-    def finish(self, progress: float = 1.0) -> None:
+    def finish(self) -> None:
         """Makes the weights those to contribute. No step or exchange may follow."""
-        self.scales.stop(progress)
         self.strides.finish()
         self._buffers.finish()
 
@@ -213,40 +206,30 @@ class Mixer:
 
     def stop(self) -> None:
         """Call when the model goes back to its user."""
-        self.scales.stop()
         self._buffers.set_owners_training(True)
 
     def lead(self, round: int) -> Turns:
-        if self.scales.holds_back and not self.behind:
-            if self._left_bytes() >= self._plan.round_bytes:
-                peer = self._meet((yield self._send(self._greeting(), scales=self.scales.offer())), is_answer=True)
-                yield from self._lead_trade(peer)
-        elif self.behind and (part := self._catch_up.wanted) is not None:
+        if self.behind and (part := self._catch_up.wanted) is not None:
             yield from self._fetch_part(part)
         elif self._blocks and self._left_bytes() >= self._plan.round_bytes:
             yield from self._lead_round(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
         peer = self._meet(opening)
-        scales = self.scales.answer(peer.scales, peer.scaled_by)
-        peer_lags = self._catch_up.lags(peer.age / AGE_TICKS, self._age)
-        is_alike = peer.scaled_by == self.scales.digest
-        declines = not self._compare(peer) or not self._may_mix(peer)
+        peer_lags = self._catch_up.lags(peer.age / AGE_TICKS, self.age)
+        declines = not self._compare(peer) or self.behind
         if peer.part is not None:  # which goes before the site's own rounds, as long as its meter allows
             body = self._charge(self._model_parts.give(peer.part)) if peer_lags and not declines else b""
-            heard = yield _encoded(replace(self._greeting(), body=body, scales=scales))
+            yield _encoded(replace(self._greeting(), body=body))
         elif declines or peer_lags or not peer.body or self._left_bytes() < self._plan.round_bytes:
-            heard = yield self._send(self._greeting(), scales=scales)
+            yield self._send(self._greeting())
         else:
-            yield from self._follow_round(round, peer, scales)
-        if not is_alike:
-            yield self._charge(self.scales.answer(heard))
+            yield from self._follow_round(round, peer)
 
     def state_dict(self) -> dict[str, Any]:
         parts = {name: part.state_dict() for name, part in self._parts().items()}
         return {
             "tally": msgspec.to_builtins(self._tally),
-            "scales": self.scales.state_dict(),
             "buffers": self._buffers.state_dict(),
             "strides": self.strides.state_dict(),
             **parts,
@@ -261,7 +244,6 @@ class Mixer:
             return self._catch_up.load_state_dict(catch_up)
         state = state | {"catch_up": catch_up}
         self._method.load_state_dict(state)
-        self.scales.load_state_dict(state["scales"])
         self._buffers.load_state_dict(state["buffers"])
         if "strides" in state:
             self.strides.load_state_dict(state["strides"])
@@ -274,24 +256,14 @@ class Mixer:
         room_bytes = min(self._left_bytes() / max(1.5, self._plan.rounds - round), 2 * self._plan.round_bytes)
         turns = self._method.lead(self._round_seed(round), room_bytes, lambda found: self._mix(round, peer, found))
         if (opening := next(turns, None)) is not None:
-            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())), True)
-            if self._compare(peer) and peer.body and self._may_mix(peer):
+            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening)), True)
+            if self._compare(peer) and peer.body and not self.behind:
                 yield from self._carry_on(turns, peer.body)
-            else:
-                yield from self._lead_trade(peer)
 
-    def _lead_trade(self, peer: Greeting) -> Turns:
-        """A follower that has declined for its other scales has asked back. Both then learn what the other knows."""
-        if not peer.body and peer.scaled_by != self.scales.digest and asks(peer.scales):
-            self.scales.take((yield self._charge(self.scales.answer(peer.scales, peer.scaled_by))))
-
-    def _may_mix(self, peer: Greeting) -> bool:
-        return peer.scaled_by == self.scales.digest and not (self.behind or self.scales.holds_back)
-
-    def _follow_round(self, round: int, peer: Greeting, scales: bytes) -> Turns:
+    def _follow_round(self, round: int, peer: Greeting) -> Turns:
         greeting = self._greeting(round)  # before the method mixes, which changes the statistics
         turns = self._method.follow(self._round_seed(round), peer.body, partial(self._mix, round, peer))
-        heard = yield self._send(greeting, next(turns), scales)
+        heard = yield self._send(greeting, next(turns))
         yield from self._carry_on(turns, heard)
 
     def _carry_on(self, turns: Turns, heard: bytes) -> Turns:
@@ -300,10 +272,9 @@ class Mixer:
                 heard = yield self._charge(turns.send(heard))
 
     def _fetch_part(self, part: int) -> Turns:
-        peer = self._meet((yield _encoded(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
+        peer = self._meet((yield _encoded(self._greeting(part=part))), True)
         longest = LONGEST_CATCH_UP * self._drift.own_length()
-        given = peer.body if peer.scaled_by == self.scales.digest else b""
-        if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, given, longest):
+        if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
             self._tally.has_fetched = True
             self._buffers.restart()
             self._outer_step.restart()
@@ -311,11 +282,10 @@ class Mixer:
             if self._gauge:
                 self._gauge.forgo_first_loss()
             self._drift.look()
-        yield from self._lead_trade(peer)
 
     def _mix(self, round: int, peer: Greeting, differences: Sequence[Difference]) -> None:
         """Move towards the peer. The two moves, weighed by the sites' inertias, cancel."""
-        if not self._may_mix(peer):  # another exchange may have brought news meanwhile
+        if self.behind:  # another exchange may have brought news meanwhile
             return
         self._drift.look(self._tally.exchanges)
         coding.check_length([each.right for each in differences], LONGEST_MOVE * self._drift.own_length())
@@ -337,8 +307,8 @@ class Mixer:
         if round is not None:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
-        greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
-        greeting = replace(greeting, scaled_by=self.scales.digest, resting=self._resting.encode())
+        greeting = Greeting(int(self.age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
+        greeting = replace(greeting, resting=self._resting.encode())
         return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
 
     def _compare(self, peer: Greeting) -> bool:
@@ -347,13 +317,8 @@ class Mixer:
             self._gauge.meet(peer.site, peer.gradients)
         return self.strides.meet(peer.stride)
 
-    @property
-    def _age(self) -> float:
-        """As peers see it. They must not wait for a model that the site will not give."""
-        return 0.0 if self.scales.refusal else self._catch_up.age
-
-    def _send(self, greeting: Greeting, body: bytes = b"", scales: bytes = b"") -> bytes:
-        return self._charge(_encoded(replace(greeting, body=body, scales=scales)))
+    def _send(self, greeting: Greeting, body: bytes = b"") -> bytes:
+        return self._charge(_encoded(replace(greeting, body=body)))
 
     def _meet(self, turn: bytes, is_answer: bool = False) -> Greeting:
         """For a site that has never trained and has no trainer now, its daemon answers with its bare number."""
@@ -361,10 +326,7 @@ class Mixer:
         if isinstance(peer, int):
             return Greeting(0, self._rows, None, [], site=peer)
         self._resting.meet(peer.resting)
-        if is_answer:
-            self.scales.take(peer.scales)
-        if self.behind or not self.scales.holds_back:
-            self._catch_up.compare(peer.age / AGE_TICKS)
+        self._catch_up.compare(peer.age / AGE_TICKS)
         return peer
 
     def _charge(self, turn: bytes) -> bytes:

@@ -12,7 +12,6 @@ from skerry.tasks.loading import Task, fleets_task
 class RealRun:
     fleet: Fleet
     plan: Plan
-    is_better_unscaled: bool = False  # as the sites will decide
     row_share: float = 1.0  # of each site's rows
     most_batches: int | None = None  # in one update
     batch_rows: int = 256  # that go through the model at once, in a pass

@@ -7,16 +7,13 @@ import os
 import statistics
 import time
 from collections.abc import Callable, Mapping
-from itertools import islice
 from pathlib import Path
 
 import msgspec
 import torch
 from msgspec.structs import replace
 from torch import Tensor
-from torch.utils._pytree import tree_map
 
-from skerry.data.batches import for_model, shuffled
 from skerry.errors import BadInput
 from skerry.formats.manifest import Record
 from skerry.learning.simulate.aligning import align
@@ -25,16 +22,14 @@ from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.training import average, train
 from skerry.learning.simulate.trial import Setup, Trial, set_up
-from skerry.tasks.conversion import measure_scales, scalers_of
 from skerry.tasks.loading import FleetInfo
-from skerry.tasks.model import MEASURED_BATCHES, layout_of, load_tensors, tensors_of
+from skerry.tasks.model import layout_of, load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
 Figures = dict[str, float]
 Weights = Mapping[str, Tensor]
 Inspect = Callable[[Setup, Weights, Figures], Figures]
 
-MEASURED_SITES = 64
 REFUSED = "refused_"  # with its number, the figure of a site whose readings are far from the fleet's
 
 
@@ -78,7 +73,7 @@ def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures, list[Re
         records = msgspec.json.decode(recorded.read_bytes(), type=list[Record]) if recorded.exists() else []
         return torch.load(trial.align.start or path), {}, refused, records
     if not trial.train:
-        return _untrained(setup), {}, {}, []
+        return tensors_of(copy.deepcopy(setup.initial)), {}, {}, []
     with Fleet(setup) as fleet:
         train(fleet)
         averaged = commit(fleet, setup.commit_bits) if setup.commit_bits else average(fleet)
@@ -95,20 +90,8 @@ def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures, list[Re
     return averaged, own, figures | refused, records
 
 
-def _untrained(setup: Setup) -> Weights:
-    """Gossip would have measured the scales of raw units, so a few rows of each of some sites do."""
-    trial, model = setup.trial, copy.deepcopy(setup.initial)
-    if scalers_of(model):
-        sites = range(min(trial.sites, MEASURED_SITES))
-        rows = [setup.data(setup.info(site)) for site in sites]
-        parts = islice(zip(*(shuffled(data, 4, [trial.seed]) for data in rows), strict=True), MEASURED_BATCHES)
-        batches = (for_model(tree_map(lambda *columns: torch.cat(columns), *each), model) for each in parts)
-        measure_scales(model, setup.task.objective(model, rows[0]).loss, batches)
-    return tensors_of(model)
-
-
 def _refusal(site: Site) -> str | None:
-    return f"{REFUSED}{site.info.index}" if site.mixer.scales.refusal else None
+    return f"{REFUSED}{site.info.index}" if site.refusal else None
 
 
 def _first_state(shard: Shard) -> Mapping[str, Tensor]:

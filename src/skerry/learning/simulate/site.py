@@ -20,11 +20,8 @@ from skerry.learning.recipe import Recipe
 from skerry.learning.resting import Unmoved
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
-from skerry.learning.statistics.panel import Profile
-from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
-from skerry.tasks.scaling.readings import Readings
 from skerry.validation.labels import stated_labels
 from skerry.validation.split import NO_CUT
 
@@ -45,7 +42,8 @@ class Site:
         self.info = setup.info(index * trial.sites // setup.trained)
         data = setup.data(self.info)
         self.rows, self.sent_bytes = row_count(data), 0
-        self.takes_part = setup.training.hides(self.rows)
+        self.refusal = setup.refusal(self.info, data)
+        self.takes_part = setup.training.hides(self.rows) and not self.refusal
         self.away = not self.takes_part
         self.objective = setup.task.objective(setup.initial, data)
         labels = partial(stated_labels, data, self.objective)
@@ -54,7 +52,6 @@ class Site:
         self.data, self._counted = cut.training(data), cut.counted(data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
-        self._readings = setup.readings(self.data) if self.takes_part else Readings()
         steps, self._update_batches = setup.real.effort(self.rows) if setup.real else (trial.steps, 1)
         self._steps, self._step = round(steps * trial.slowest ** self.random.random()), 0
         shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
@@ -112,8 +109,7 @@ class Site:
             self.recipe.update(progress)
 
     def _next_batch(self) -> Any:
-        readings_of(self.model).is_far = self._readings.see(self.objective.readings(batch := next(self._batches)))
-        return for_model(batch, self.model)
+        return for_model(next(self._batches), self.model)
 
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
@@ -141,9 +137,6 @@ class Site:
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index
         )
-        if real := self.setup.real:
-            is_kept = self.info.name in real.plan.training.keep_outliers
-            self.mixer.scales.vote(Profile(self.index, 0, {}, unscaled=real.is_better_unscaled, kept=is_kept))
         self.mixer.resume(progress)
 
     def _build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
@@ -157,11 +150,10 @@ class OwnLoop:
     """The loop that a user would write around `skerry.join`: a plain loss, and a steady rate."""
 
     def __init__(self, loss: Loss, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
-        self._loss, self._model, self.optimizer, self._shocks = loss, model, optimizer, Shocks()
+        self._loss, self._model, self.optimizer, self._shocks = loss, model, optimizer, Shocks(model)
 
     def step(self, batch: Any, progress: float) -> None:
         torch.autograd.backward(self._loss(self._model, batch))
-        self._shocks.is_due = readings_of(self._model).is_far
         self._shocks.before_step(self._model.parameters())
         self.optimizer.step()
         self.optimizer.zero_grad()

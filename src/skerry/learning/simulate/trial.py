@@ -3,7 +3,6 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,8 +12,10 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.data.batches import Data, row_count, shuffled
+from skerry.data.batches import Data, row_count
+from skerry.data.devices import host_copy, on_host
 from skerry.data.sampling import sample_of
+from skerry.errors import BadInput
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
@@ -37,9 +38,11 @@ from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
 from skerry.planning.planner import LEAST_ROWS, plan_for
 from skerry.planning.request import PlanRequest, Split
 from skerry.planning.visits import BLOCK_VALUES
+from skerry.tasks.checks.readings import site_refusal
 from skerry.tasks.loading import SiteInfo, Task, fleets_site, load_task
-from skerry.tasks.model import fleets_model, initial_model, layout_of
-from skerry.tasks.scaling.readings import Readings
+from skerry.tasks.model import fleets_model, initial_model, layout_of, tried_sites
+from skerry.tasks.ranges.measuring import sampled
+from skerry.tasks.undo import random_state_kept
 from skerry.validation.split import Withholding
 
 Count = Annotated[int, Meta(ge=1)]
@@ -63,7 +66,6 @@ NOT_TRAINING = (
     "whole",
 )
 ROUND_TRIP_S, LINK_BYTES_S = 0.1, 62_500.0  # of the reference fleet
-MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
 
 
 class Faults(Struct, frozen=True, forbid_unknown_fields=True):
@@ -198,9 +200,13 @@ class Setup:
     def may_miss(self) -> float:
         return self.task.contract.may_miss
 
-    def readings(self, data: Data) -> Readings:
-        sample = islice(shuffled(data, min(MEASURED_ROWS, row_count(data)), [0]), 1)
-        return Readings(map(self.task.meaning.readings, sample), has_real_targets=self.task.targets.real is not None)
+    def refusal(self, site: SiteInfo, data: Data) -> BadInput | None:
+        """Why a real site would not train on these rows."""
+        if not self.training.checks_readings_of(site.name):
+            return None
+        with on_host(self.initial), random_state_kept():
+            objective = self.task.objective(self.initial, data)
+            return site_refusal(host_copy(self.initial), objective, sampled(data), site.name)
 
     def info(self, site: int) -> SiteInfo:
         if self.real:
@@ -274,7 +280,8 @@ def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
         costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
         return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits, costs, real)
     task = load_task(trial.task if "." in trial.task else f"skerry.tasks.{trial.task}")
-    initial = initial_model(task, trial.seed, trial.init_from or None).to(trial.device)
+    first, *others = (SiteInfo(at, trial.sites, f"site-{at}", "", trial.seed) for at in tried_sites(trial.sites))
+    initial = initial_model(task, trial.seed, trial.init_from or None, first, others=others).to(trial.device)
     layout, method = layout_of(initial), "none" if trial.method == "server" else trial.method
     link_bytes_s = LINK_BYTES_S * max(1.0, layout.size / 1e6)
     site = SitePlan("", "", int(trial.budget * layout.model_bytes), link_bytes_s, link_bytes_s)

@@ -12,8 +12,8 @@ from skerry.formats.score import Metric
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, fleets_site, fleets_task
 from skerry.tasks.model import fleets_model
+from skerry.tasks.ranges.measuring import sampled
 from skerry.tasks.scoring import checked_headline, score
-from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.trial_run import time_batch_s
 
 
@@ -28,7 +28,6 @@ class Device:
 class Census:
     rows: tuple[int, ...]  # of each site
     row_bytes: float = 0.0
-    is_better_unscaled: bool = False
 
 
 def find_device(name: str, fleet: Fleet) -> Device:
@@ -58,11 +57,10 @@ def take_census(fleet: Fleet) -> Census:
     model, rows = fleets_model(fleet, task := fleets_task(fleet)), list[int]()
     for index in range(len(fleet.sites)):
         data = task.site_data(site := fleets_site(fleet, index))
-        objective = check_fit(task, model, data, f"the data of {site.name}")
+        check_fit(task, model, data, f"the data of {site.name}")
         rows.append(row_count(data))
         if not index:
-            with task.blamed("a trial of training"):
+            with task.blamed("reading its rows"):
                 sample = sampled(data)
-                unscaled = fleet.training.standardize and is_better_unscaled(task, model, objective, sample)
         del data
-    return Census(tuple(rows), size_bytes(sample) / sum(map(rows_in, sample)), unscaled)
+    return Census(tuple(rows), size_bytes(sample) / sum(map(rows_in, sample)))

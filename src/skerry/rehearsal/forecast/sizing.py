@@ -56,7 +56,7 @@ class Sizing:
         census, least_rows = self.census, max(64, self.plan.training.batch_size)
         batch_rows = max(least_rows, min(MOST_BATCH_ROWS, int(BATCH_BYTES / (census.row_bytes or BATCH_BYTES))))
         share, most_batches = row_share(census, self.machine), max(1, FLEET_BATCHES // len(census.rows))
-        return RealRun(self.fleet, self.plan, census.is_better_unscaled, share, most_batches, batch_rows)
+        return RealRun(self.fleet, self.plan, share, most_batches, batch_rows)
 
     @cached_property
     def trial(self) -> Trial:

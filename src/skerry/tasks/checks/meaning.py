@@ -1,7 +1,5 @@
 """Whether some rows and a model's outputs can mean what the contract says, or what was taken in its place."""
 
-import sys
-from contextlib import nullcontext
 from itertools import islice
 from typing import Any
 
@@ -14,11 +12,12 @@ from skerry.data.nested import leaves
 from skerry.errors import BadInput
 from skerry.tasks.checks.losses import labels_refusal, split_refusal
 from skerry.tasks.checks.shapes import axis_refusal, inputs_refusal, shape_refusal
+from skerry.tasks.checks.units import converting_refusal
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import Parts
 from skerry.tasks.objective import Objective, has_class_axis
 from skerry.tasks.tracing.chances import are_chances
-from skerry.tasks.undo import modes_kept, random_state_kept
+from skerry.tasks.undo import eagerly, modes_kept, random_state_kept
 
 SHAPED_BATCHES = 8  # in which rows of varying length may show which axis holds the classes
 
@@ -51,7 +50,7 @@ def meaning_refusal(objective: Objective, model: nn.Module, data: Data, place: s
                 + line_to_add(contract, f"outputs=lambda result: result.{to_logits}")
             )
     batch = some_rows(data, model) if objective.kind != "quantities" or objective.own_loss else batch
-    refusal = labels_refusal(objective, model, batch, place)
+    refusal = labels_refusal(objective, model, batch, place) or converting_refusal(objective, model, batch, place)
     if not refusal and objective.kind == "flags" and (objective.targets(batch) > 1).any():
         line = line_to_add(contract, "predicts=skerry.Quantities()")
         return BadInput(f"{place} has labels above 1, but the run takes them for flags. If they are quantities, {line}")
@@ -74,6 +73,5 @@ def unplanned_flags_refusal(objective: Objective, batch: Any, place: str) -> Bad
 
 def _outputs(objective: Objective, model: nn.Module, parts: Parts) -> Any:
     """With a graph that shows each step, as that of a compiled model does not."""
-    eagerly = torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
-    with eagerly, modes_kept(model), random_state_kept(), torch.enable_grad(), ranges_checked(model):
+    with eagerly(), modes_kept(model), random_state_kept(), torch.enable_grad(), ranges_checked(model):
         return objective.contract.scores(parts.run(model.eval()))

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -13,16 +12,12 @@ from skerry.data.devices import tolerated
 from skerry.data.nested import leaves
 from skerry.data.options import column_key
 from skerry.errors import BadInput
-from skerry.formats.layout import Layout
 from skerry.formats.lineage import Added, Inheritance, Names
 from skerry.tasks.lineage.fingerprint import Inputs, gives, noise
-from skerry.tasks.lineage.parent import Parent, new_columns
+from skerry.tasks.lineage.parent import Parent
 from skerry.tasks.lineage.sensors import Readers, old_by_names, old_if_last, row_shape
-from skerry.tasks.scaling.units import are_stale
-from skerry.tensors.scales import Scales
 from skerry.tensors.state import State
 
-MOST_STALE = 0.25  # of a widened layer's old columns, that may be in new units
 BY_HAND = "Keep the parent's sizes, or give init_from a copy of its weights that you have widened yourself."
 
 
@@ -185,19 +180,6 @@ class Heir:
     def _unplaced(self, why: str, tensor: str = "") -> BadInput:
         name = tensor or next(iter(self.parent.growth))
         return BadInput(f"init_from: {self.parent.name} cannot be placed in a larger {name}: {why}. {BY_HAND}")
-
-
-def check_columns(parent: Parent, layout: Layout, measured: Scales) -> None:
-    """A task that flattens its own windows hides where their new sensors lie. Its readings show a wrong place."""
-    given = parent.scales_for(layout)
-    for scaling in layout.scalings:
-        if (new := new_columns(layout, scaling)) and scaling.name in measured.keys() & parent.scales.keys():
-            stale = np.delete(are_stale(np.array(measured[scaling.name]), np.array(given[scaling.name])), new)
-            if stale.sum() > max(1, MOST_STALE * len(stale)):
-                raise BadInput(
-                    f"init_from: {parent.name} cannot be placed in a larger {scaling.weights[0][0]}: {stale.sum()} of "
-                    f"its {len(stale)} columns would meet readings unlike those that it knew. {BY_HAND}"
-                )
 
 
 def _end_marked(is_new: Tensor) -> tuple[int, int, int] | None:

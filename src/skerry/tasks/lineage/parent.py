@@ -95,6 +95,11 @@ class Parent:
                 scales[scaling.name] = tuple(map(tuple, values.tolist()))
         return scales
 
+    def news_in(self, layout: Layout, scaling: Scaling) -> tuple[int, ...]:
+        """The columns of a scaling that it has no weights for."""
+        grown = self.growth.get(scaling.weights[0][0], (0, 0))[scaling.transposed] * scaling.outputs
+        return new_columns(layout, scaling) or tuple(range(scaling.size - grown, scaling.size))
+
     def state(self, layout: Layout) -> State:
         """In the units that train, by the scales that the layout gives."""
         inherited = layout.inheritance

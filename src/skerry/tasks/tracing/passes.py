@@ -1,6 +1,5 @@
 """Running a model on a made-up batch, in every way that a run may call it, without leaving a mark on it."""
 
-import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -13,6 +12,8 @@ from torch.utils._pytree import tree_leaves
 
 from skerry.formats.structure import Example
 from skerry.tasks.objective import Loss
+from skerry.tasks.scaling.standardized import clamps_in
+from skerry.tasks.undo import eagerly
 
 Call = Callable[[nn.Module, Any], object]
 
@@ -63,16 +64,18 @@ def first_weight(model: nn.Module) -> Tensor:
 
 
 @contextmanager
-def trial_pass(model: nn.Module, *, training: bool) -> Iterator[None]:
+def trial_pass(model: nn.Module, *, training: bool, is_made_up: bool = True) -> Iterator[None]:
     """Afterwards the model has its attributes, buffers and weights back, and torch its random state."""
     modes = [(module, dict(vars(module)), dict(module._buffers)) for module in model.modules()]
     kept = [(tensor, tensor.detach().clone()) for tensor in (*model.buffers(), *model.parameters())]
     with ExitStack() as stack:
         stack.enter_context(torch.random.fork_rng(devices=[]))
         stack.enter_context(warnings.catch_warnings(action="ignore"))
-        if "torch._dynamo" in sys.modules:
-            stack.enter_context(torch.compiler.set_stance("force_eager"))
+        stack.enter_context(eagerly())
         torch.default_generator.manual_seed(0)
+        for clamp in clamps_in(model):
+            stack.callback(setattr, clamp, "is_on", clamp.is_on)
+            clamp.is_on &= not is_made_up
         try:
             model.train(training)
             yield

@@ -17,6 +17,7 @@ from torch.overrides import TorchFunctionMode
 
 from skerry.data.devices import is_device_error
 from skerry.formats.structure import PROBE_TOLERANCE, Example, Probe
+from skerry.tasks.conversion import without_planned_scales
 from skerry.tasks.objective import Loss
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.passes import MODES, Call, calls_of, first_weight, floats_in, made_up, trial_pass
@@ -72,7 +73,7 @@ def _results(
     Also whether they were computed in full precision, which a model that turns on autocast by itself does not do.
     """
     batch, steady = made_up(example, integers, first_weight(model)), _Steady()
-    with random_state_kept(), trial_pass(model, training=training), torch.no_grad():
+    with random_state_kept(), without_planned_scales(model), trial_pass(model, training=training), torch.no_grad():
         random.seed(seed)
         np.random.seed(seed)
         torch.default_generator.manual_seed(seed)

@@ -18,8 +18,8 @@ from skerry.merge.align.trainer_port import Again, Begin, End, Errand, Load, Off
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
-from skerry.trainer.aligning.admission import is_admitted, unmoved_in
 from skerry.trainer.aligning.judging import judge
+from skerry.trainer.aligning.unmoved import unmoved_in
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.stored_record import read_record, write_record
@@ -57,9 +57,6 @@ class Follower:
         offer, self._visitor = Offer(), None
         gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
         while (schedule := self._schedule) and (order := self._exchange(offer)):
-            is_first = isinstance(order, Begin | Score) or (isinstance(order, Errand) and not self._visitor)
-            if gradients and is_first and not is_admitted(self._bundle, self._trainee):
-                gradients = None
             offer = self._obey(order, offer, schedule, gradients)
             is_awaited = isinstance(order, Load | Pass)
             del order

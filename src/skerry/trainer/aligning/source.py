@@ -7,7 +7,6 @@ from typing import Any
 
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.statistics.scales import UNJUDGED
 from skerry.trainer.intake import Intake
 from skerry.trainer.loss_check import LossCheck
 from skerry.trainer.optimizers import OptimizerWatch
@@ -31,7 +30,6 @@ class GradientSource:
         self.loop: OwnLoop | None = loop  # None where a task trains
         self._gradients: TaskGradients | None = None
         self._check: LossCheck | None = None
-        self._batches: Iterator[Any] = iter(())
 
     def take_gradients(self, gradients: TaskGradients | None) -> None:
         self._gradients = gradients
@@ -47,8 +45,7 @@ class GradientSource:
 
     def batches(self, loader: Any) -> Iterator[Any]:
         """Those to train on."""
-        self._batches = self._intake.batches(self._trainee.feed.batches(loader))
-        return self._batches
+        return self._intake.batches(self._trainee.feed.batches(loader))
 
     def watching(self, batch: Any) -> AbstractContextManager[None]:
         """Around the loop's work on each batch that trains."""
@@ -72,9 +69,8 @@ class GradientSource:
 
     def gradients(self) -> TaskGradients | None:
         trainee, reporter = self._trainee, self._reporter
-        if trainee.refusal not in (None, UNJUDGED):
+        if trainee.refusal:
             return None
-        trainee.suits = partial(self._intake.suits, self._batches)
         if self._watch.constraints.bounds.found:
             reporter.problem = "it takes no part in aligning: training constrains its weights, and has no `project`"
             return None
@@ -82,6 +78,4 @@ class GradientSource:
             reporter.problem = reporter.problem or "it takes no part in aligning: its loop gave run.batches no loader"
         for name in trainee.frozen.since_the_start[:1]:
             reporter.problem = reporter.problem or REFROZEN.format(name)
-        if not trainee.steps:
-            self._intake.measure(self._batches)
         return self._gradients

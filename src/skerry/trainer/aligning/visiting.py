@@ -16,7 +16,7 @@ from skerry.tasks.model import load_state
 from skerry.tasks.projection import bounded_in_raw_units
 from skerry.tensors import correction
 from skerry.tensors.state import State
-from skerry.trainer.aligning.admission import unmoved_in
+from skerry.trainer.aligning.unmoved import unmoved_in
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from skerry.whole.parts import joined, parts_of

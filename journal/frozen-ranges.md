@@ -1,0 +1,53 @@
+# Ranges are frozen before the run
+
+**Decision:** the plan holds the scales of raw readings, and nothing moves them. They come from the parent, from ranges that
+the task states, or from rows that `plan` can read. A model with stated ranges clamps its features. A loss is called, and
+never inspected.
+
+## The problem
+
+Up to 0.13.0 each site measured its first batches, the fleet gossiped a panel of profiles, and scales moved under the
+weights until all agreed. A tensor subclass followed the outputs through the loss to find its targets and its slope. A trial
+of up to 1,024 steps decided whether to scale at all. That was 2,700 lines, and the cause of eleven known issues: no single
+linear scale suits both a code of -9999 and the wind speeds beside it, a late site could not be given room, and each new way
+to write a root stalled Adam.
+
+## What was chosen
+
+- **Layers are still scaled where a trace finds them,** so a plain model needs no edit and last month's file keeps its
+  scales. `plan` measures them once, on `heldout()` and up to eight sites, and leaves out a site that is far from the rest.
+- **Far values need a clamp, and a clamp needs a place in the model.** A plain model's file has none, so `plan` refuses far
+  values and prints `Standardized(model, features=...)`. The limits are in the code and not in the state dict, so files of
+  `Standardized(features=8)` still load, and wider ranges keep a parent's weights. A plain parent cannot be wrapped, so it
+  gets `skerry.clamped`.
+- **The targets of a last layer come from the contract.** The model is run with made-up outputs of that layer, which shows
+  which unit writes which quantity and what the model adds to it.
+- **torch's own losses are balanced by their definition.** Any other loss gets one constant, which `plan` measures by calling
+  it on outputs that are off by a spread. That keeps SGD stable in any unit, and leaves the targets' weights as written.
+- **Each site checks its rows against the plan before its first step,** and otherwise fails with the column's name.
+
+## Options, and wrong guesses
+
+- **Wrap every model.** It is the least code, but every raw task would need an edit, and no earlier file would fit.
+- **Accept a model only if it equals itself on rows standardised by hand.** That refuses a mask or a cube in `forward`,
+  which layer scales handle well. The check now asks whether raw readings still reach a layer that trains.
+- **Give an own loss standardised targets in a plain model too.** A threshold in kW would then be wrong in silence.
+- **Balance an own loss for each target.** It would undo weights that the user meant. Refusing an uneven one costs
+  `mse_loss` inside a function one line, which it did not need before.
+- **Delete the clipping of far batches.** I did at first. One wild cell is too rare to refuse, and it is enough to ruin a
+  loop with plain SGD, so those 46 lines stay. The first layers now trigger them.
+- **Let a site train beside up to 3% of spikes that `plan` had not seen.** With 1% of them a lone site reached an R² of
+  97.4, where a widened scale had given over 98. One limit of 0.3% now holds everywhere.
+- **Refuse any column that is mostly out of range.** With a code in 80% of the rows, the printed line then led to the same
+  refusal again. Under a clamp, a code now counts once.
+- **Send the observer quantiles.** With 48 rows to hide behind, 400 rows give the 12% quantile, and a column that is mostly
+  zero gets no range at all. The mean of the 48 outermost readings has neither fault.
+- **Probe the model with the plan's scales.** Sites then refused their own model, and a made-up batch would lie a thousand
+  spreads out, where all activations look alike. The probe runs without the scales and the clamp.
+
+## What is left
+
+The source shrank by less than the 2,250 lines that were hoped for. Folding, tracing and the hooks stay for plain models and
+for stored runs, and the refusals that print ranges raised the ceiling of `tasks/checks` from 700 lines to 900.
+A clamped spike is still a row with a wrong input: 1% of them cost a network of 16 units 2.8 points in mid-run and 1.1 at the end.
+A unit that changes by less than the range allows is not noticed, and nor is a smaller unit in a column around 0.

@@ -1,0 +1,237 @@
+"""Refuses rows that the plan's scales do not suit, and a model that those cannot standardise. See docs/models.md."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.data import agreement, nested
+from skerry.data.batches import for_model
+from skerry.data.devices import tolerated
+from skerry.errors import BadInput, QuotingError
+from skerry.formats.ranges import UNSUITED
+from skerry.tasks.checks.units import converting_refusal, loss_problem
+from skerry.tasks.conversion import converted_for, scalers_of
+from skerry.tasks.objective import Objective, line_up
+from skerry.tasks.ranges.advice import line_for, ranges_in
+from skerry.tasks.ranges.measuring import FINEST, Met, as_rows, met_in, moments, scales_of, watching
+from skerry.tasks.scaling.far import FAR_SPREADS, Range
+from skerry.tasks.scaling.last_layers import writers
+from skerry.tasks.scaling.scaler import SPIKE_SPREADS, InputScaler, OutputScaler, Scaler, channel_axis
+from skerry.tasks.scaling.standardized import Clamp, Standardized, Units
+from skerry.tasks.tracing.passes import floats_in, trial_pass
+from skerry.tensors.scales import is_identity
+
+MOST = 0.5  # of a column's rows
+SMALLER_UNIT = 100.0
+SPIKED_SHARE, LEAST_SPIKES = 0.003, 3  # of a column's rows, from which far values are refused
+SPIKED = "{} is far from its usual values in some rows. They train as they are, so state ranges that clamp them"
+NARROWER = 32.0  # times the column that it shares a scale with
+UNREACHED = 100.0  # an output that varies so many times less than its target will not get there
+_OR_RAW = "To train on the readings as they are, set standardize = false under [training]."
+_NORMS_COLUMNS = nn.modules.batchnorm._NormBase, nn.Embedding, nn.EmbeddingBag
+_DROPOUTS = nn.modules.dropout._DropoutNd
+
+
+def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
+    """Whether a column is mostly out of range, or in a smaller unit. The text quotes no reading."""
+    for place, rows in met.items():
+        if isinstance(place, Clamp):
+            low, high = place.limits.flatten(1).double().cpu().numpy()
+            centre, spread, limit = (low + high) / 2, (high - low) / 6, 3.0
+        elif isinstance(place.layer, Units) and place.layer.is_stated and not place.scaling.outputs:
+            continue
+        else:
+            (centre, spread), limit = place.values.double().numpy(), FAR_SPREADS
+        distances, known = np.abs(rows - centre) / spread, np.isfinite(rows).sum(0)
+        for column in np.flatnonzero((distances > limit).sum(0) > MOST * known):
+            levels = np.unique(distances[np.isfinite(distances[:, column]), column])
+            if not isinstance(place, Clamp) or (levels > limit).mean() > MOST:  # a clamp takes a dead sensor's code
+                return f"most of {_name(place, column)} is out of range"
+        (mean, own), size = moments(rows), np.hypot(centre, spread)
+        is_small = (SMALLER_UNIT * np.hypot(mean, own) < size) & ~(np.abs(rows) * SMALLER_UNIT / 3 > size).any(0)
+        for column in np.flatnonzero(is_small & (4 * np.abs(centre) > spread) & (4 * np.abs(mean) > own) & (own > 0)):
+            return f"{_name(place, column)} is over {SMALLER_UNIT:g} times smaller than its range"
+        if counts_spikes and isinstance(place, InputScaler):
+            for column in np.flatnonzero(_are_many((distances > SPIKE_SPREADS) & (rows != 0)))[:1]:
+                return f"{_name(place, column)} has far values, which nothing in the model clamps"
+    return None
+
+
+def site_refusal(
+    model: nn.Module, objective: Objective, batches: Sequence[Any], site: str, *, has_begun: bool = False
+) -> BadInput | None:
+    """`model` is on the CPU, with the scales that the site trains on. Once it `has_begun`, the model is not judged."""
+    problem = range_problem(met_in(model, objective, batches), counts_spikes=not has_begun)
+    if not (problem or has_begun):
+        problem = _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches)
+    if not problem:
+        return None
+    shared = (
+        f"{UNSUITED}: {problem}. If its data is wrong, mend it and restart the site. Otherwise run `skerry doctor` on "
+        "the observer's bundle, which prints ranges for all sites, and provision again"
+    )
+    return QuotingError(f"{site}: {shared}. For this site alone: {_remedy(model, objective, batches)}", shared)
+
+
+def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any], task_name: str) -> BadInput | None:
+    """`batches` come from the sites that have set the scales."""
+    if refusal := converting_refusal(objective, model, for_model(batches[0], model), task_name):
+        return refusal
+    met = met_in(model, objective, batches)
+    for scaler, rows in met.items():
+        if isinstance(scaler, InputScaler) and not any(isinstance(place, Clamp) for place in met):
+            spread, is_far = scaler.values[1].numpy(), Range.of(rows).far(rows)
+            is_far &= np.abs(rows - scaler.values[0].numpy()) > FAR_SPREADS * spread
+            for column in np.flatnonzero(_are_many(is_far))[:1]:
+                example = rows[is_far[:, column], column][0]
+                return BadInput(
+                    f"{task_name}: {_name(scaler, column)} has far values, such as {example:.7g}, beside which the "
+                    "model could not learn the others. If that is a code for a gap, pass it to read_rows under "
+                    f"missing_values. Otherwise state the ranges. {_remedy(model, objective, batches)}"
+                )
+        for column in np.flatnonzero(FAR_SPREADS * _varying(rows) < FINEST * np.abs(moments(rows)[0]))[:1]:
+            return BadInput(
+                f"{task_name}: {_name(scaler, column)} varies only in digits that float32 cannot hold. Subtract "
+                "its offset in site_data, the same one at all sites."
+            )
+    if problem := range_problem(met):
+        if not _has_parent(model) or any(isinstance(place, Clamp) for place in met):
+            return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
+        return BadInput(
+            f"init_from: by the parent's scales, {problem}, so the parent would misread it. Convert it to the unit "
+            "that the parent knew, fill in a usual value for a dead sensor, or train a new model without init_from."
+        )
+    if problem := _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches):
+        return BadInput(
+            f"{task_name}: {problem}. {_OR_RAW} Otherwise: {_remedy(model, objective, batches, wraps=True)}"
+        )
+    if problem := loss_problem(model, objective, batches[0]):
+        other = "" if _has_parent(model) else f" Or state the ranges. {_remedy(model, objective, batches)}"
+        return BadInput(f"{task_name}: {problem}.{other}")
+    return None
+
+
+def spike_note(model: nn.Module) -> str | None:
+    """It reaches the observer, so it quotes no value."""
+    names = (_name(scaler, column) for scaler in scalers_of(model) for column in sorted(scaler.far_columns))
+    return next((SPIKED.format(name) for name in names), None)
+
+
+def coarse_problem(model: nn.Module) -> str | None:
+    if any(scaler.is_too_coarse for scaler in scalers_of(model)):
+        return "autocast keeps too few digits of the raw readings for the final model to read them"
+    return None
+
+
+def _layer_problem(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> str | None:
+    """Whether raw readings still reach a layer that trains, or signals of unlike sizes share one scale."""
+    if isinstance(model, Standardized) or not any(map(_is_large, floats_in(_inputs(objective, batches[0])))):
+        return coarse_problem(model)
+    scalers = {each.layer: each for each in scalers_of(model) if isinstance(each, InputScaler)}
+    names, problems = {layer: name or "itself" for name, layer in model.named_modules()}, list[str]()
+    batch = for_model(nested.copied(batches[0]), model)
+
+    def see(layer: nn.Module, values: Tensor) -> None:
+        if (scaler := scalers.get(layer)) is None:
+            if not values.requires_grad and _is_large(values):
+                problems.append(f"the readings are in raw units, and skerry cannot scale the layer {names[layer]}")
+        elif not is_identity(scaler.values.numpy()) and _mixes_signals(scaler, values, nested.rows_in(batch)):
+            problems.append(f"the layer {names[layer]} reads raw signals of unlike sizes in one column")
+
+    trained = (each for each in names if any(weight.requires_grad for weight in each.parameters(recurse=False)))
+    layers = *trained, *(each for each in names if isinstance(each, _DROPOUTS))
+    watched = watching((each for each in layers if not isinstance(each, _NORMS_COLUMNS)), see)
+    with trial_pass(model, training=True, is_made_up=False), watched, tolerated(), torch.enable_grad():
+        objective.loss(model, batch)
+    return problems[0] if problems else coarse_problem(model)
+
+
+def _mixes_signals(scaler: InputScaler, values: Tensor, rows: int) -> bool:
+    values = values.detach().movedim(channel_axis(scaler.layer), -1).double()
+    if len(values) != rows and (values.ndim > 2 or len(values) % rows):
+        return False
+    places = values.reshape(rows, -1, values.shape[-1])
+    low, high = places.sort(0).values[[rows // 4, -1 - rows // 4]]
+    spreads = torch.from_numpy(moments(as_rows(places, -1, places.shape[-1]))[1])
+    return bool(((low < high) & (NARROWER * places.std(0) < spreads)).any())
+
+
+def _targets_problem(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> str | None:
+    """Whether raw targets are out of a new model's reach. One with a parent has learned to reach them."""
+    if objective.kind in ("classes", "flags") or _has_parent(model):
+        return None
+    with tolerated(), trial_pass(model, training=True, is_made_up=False):
+        parts = objective.parts(for_model(nested.copied(batches[0]), model))
+        is_converted = objective.own_loss and objective.contract.place_of_targets(batches[0]) is None
+        if not parts.targets.is_floating_point() or (
+            isinstance(model, Standardized) and (is_converted or not objective.kind)
+        ):
+            return None
+        size = parts.targets.shape[-1] if parts.targets.ndim > 1 else 1
+        wanted = np.concatenate([as_rows(objective.targets(batch), -1, size) for batch in batches])
+        if is_identity(scales := scales_of(wanted, leaves_out_far=True)):
+            return None
+        if objective.kind is None:
+            return (
+                "the targets are in raw units, and Other() does not say whether the outputs are in those too. Leave "
+                "`targets` out of the line below if the loss converts them itself"
+            ) * _is_large(torch.from_numpy(scales).abs().amax(0, keepdim=True)) or None
+        if line_up(outputs := objective.outputs(model, parts).detach(), parts.targets):
+            last = [each for each in scalers_of(model) if isinstance(each, OutputScaler)]
+            units = writers(model, last, lambda: objective.outputs(model, parts))[0].values()
+            is_free = torch.stack([torch.ones_like(outputs, dtype=torch.bool), *(each < 0 for each in units)]).all(0)
+            mean, spread = moments(outputs.where(is_free, torch.nan).reshape(-1, size).double().numpy())
+            is_off = np.hypot(mean - scales[0], spread) > FAR_SPREADS * scales[1]
+            is_off |= (UNREACHED * spread < scales[1]) & (scales[1] > FAR_SPREADS)
+            if (is_off & is_free.reshape(-1, size).any(0).numpy()).any():
+                return "the targets are in raw units, and no last layer writes them as they are"
+    return None
+
+
+def _remedy(model: nn.Module, objective: Objective, batches: Sequence[Any], *, wraps: bool = False) -> str:
+    has_plain_parent = _has_parent(model) and not isinstance(model, Standardized)
+    if has_plain_parent and wraps:
+        return "provision where the rows can be read, or train a new model in skerry.Standardized (docs/models.md)."
+    line = line_for(found := ranges_in(objective, batches), has_plain_parent=has_plain_parent)
+    if objective.own_loss and found.targets and not has_plain_parent:
+        return f"Your loss will get standardised targets, so take out of it any constant in their units. {line}"
+    return line
+
+
+def _has_parent(model: nn.Module) -> bool:
+    return bool((layout := converted_for(model)) and layout.inherited)
+
+
+def _inputs(objective: Objective, batch: Any) -> list[Any]:
+    with tolerated():
+        batch = objective.parts(batch)[:2]
+    return list(nested.leaves(batch))
+
+
+def _is_large(values: Tensor) -> bool:
+    """Whether over an eighth of the rows have such a value in some place."""
+    is_plain = values.layout == torch.strided and not values.is_nested and values.ndim and values.numel()
+    return bool(is_plain and ((values.abs() > FAR_SPREADS).sum(0) > len(values) / 8).any())
+
+
+def _varying(rows: Any) -> Any:
+    """The spreads, with infinity for a constant."""
+    spreads = np.sqrt(np.nansum((rows - moments(rows)[0]) ** 2, 0) / len(rows))
+    return np.where(spreads > 2.0**-44 * np.abs(moments(rows)[0]), spreads, np.inf)
+
+
+def _are_many(cells: Any) -> Any:
+    return cells.sum(0) >= max(LEAST_SPIKES, SPIKED_SHARE * len(cells))
+
+
+def _name(place: Scaler | Clamp, column: int | np.intp) -> str:
+    size = place.limits.shape[1] if isinstance(place, Clamp) else place.scaling.size
+    if isinstance(place, OutputScaler):
+        return "the target" if size == 1 else f"target {column}"
+    names = next(
+        (each.columns for each in agreement.reads.values() if each.columns and not size % len(each.columns)), ()
+    )
+    return f"the feature {names[int(column) % len(names)]}" if names else f"feature {column}"

@@ -1,0 +1,100 @@
+"""Chooses the scales that a plan freezes, from the rows that can be read where it is made."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from skerry.data.batches import Data
+from skerry.errors import BadInput, RunFailed
+from skerry.formats.layout import Layout
+from skerry.formats.structure import Scaling
+from skerry.tasks.conversion import scalers_of
+from skerry.tasks.loading import Task
+from skerry.tasks.ranges.measuring import Met, met_in, moments, sampled, scales_of, without_far
+from skerry.tasks.scaling.far import LEAST_SITES, are_near
+from skerry.tasks.scaling.standardized import Units, clamps_in
+from skerry.tasks.undo import random_state_kept
+from skerry.tensors.scales import Scales, is_identity
+
+STALE = 8.0  # times wider or narrower
+
+Sample = list[Any]
+
+
+def samples(task: Task, sources: Iterable[Callable[[], Data | None]]) -> Iterator[Sample]:
+    """Of those that can be read here. It gives up after three that cannot, since a task may be slow to fail."""
+    failures = 0
+    for read in sources:
+        sample = None
+        with suppress(BadInput, RunFailed), task.blamed("reading its rows"), random_state_kept():
+            sample = None if (data := read()) is None else sampled(data)
+        if sample:
+            yield sample
+        elif (failures := failures + 1) > 2:
+            return
+
+
+def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scales, Sample]:
+    """The scales of a converted model's layers, and the batches of the sites that have set them, in turns.
+
+    It stops early if the first few samples are about standard. A site that is far from the rest has no say.
+    """
+    found = [(sample, met_in(model, task.meaning, sample)) for sample in islice(read, LEAST_SITES)]
+    if clamps_in(model) or not all(is_identity(x) for _, met in found for x in _pooled(model, [met]).values()):
+        found += [(sample, met_in(model, task.meaning, sample)) for sample in read]
+    is_near = np.ones(len(found), bool)
+    for layer in set.intersection(*({*met} for _, met in found)) if found else ():
+        is_near &= are_near(np.array([moments(without_far(met[layer])) for _, met in found]))
+    found = [each for each, counts in zip(found, is_near, strict=True) if counts] or found
+    scales = {
+        name: tuple(map(tuple, each.tolist())) for name, each in _pooled(model, [met for _, met in found]).items()
+    }
+    return scales, [batch for turn in zip(*(sample for sample, _ in found), strict=False) for batch in turn]
+
+
+def _pooled(model: nn.Module, found: Sequence[Met]) -> dict[str, Any]:
+    pooled = {}
+    for scaler in scalers_of(model):
+        is_stated = isinstance(scaler.layer, Units) and scaler.layer.is_stated
+        if not is_stated and (rows := [met[scaler] for met in found if scaler in met]):
+            means, spreads = scales_of(np.concatenate(rows), leaves_out_far=not scaler.scaling.outputs)
+            if scaler.scaling.outputs and not scaler.scaling.shifts:
+                means, spreads = 0 * means + 0.0, np.hypot(means, spreads)
+            pooled[scaler.scaling.name] = np.array([means, spreads], np.float32)
+    return pooled
+
+
+def stated(model: nn.Module, layout: Layout) -> Scales:
+    """Those that a `Standardized` holds already: from its ranges, or from a file without a manifest."""
+    found = Scales()
+    for scaling in layout.scalings:
+        if isinstance(units := model.get_submodule(scaling.modules[0]), Units):
+            gains, offsets = units.weight[:, 0].double(), units.bias.double()
+            scales = torch.stack([offsets, gains] if scaling.outputs else [-offsets / gains + 0.0, 1 / gains]).float()
+            if units.is_stated or not is_identity(scales.numpy()):
+                found[scaling.name] = tuple(map(tuple, scales.tolist()))
+    return found
+
+
+def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool) -> Scaling:
+    """The weights that a layer is `given` keep their scales. Only its `new` columns take measured ones.
+
+    In a run that `is_unlike` its parent, as when a sensor has taken another's place, so do columns that no longer fit.
+    """
+    scaling = replace(scaling, given=given.get(scaling.name, ()))
+    if scaling.name not in measured:
+        return scaling
+    scales, before = np.array(measured[scaling.name]), np.array(scaling.given or [[0.0], [1.0]])
+    is_stale = (np.hypot(scales[0] - before[0], scales[1]) > STALE * before[1]) | (STALE * scales[1] < before[1])
+    scales = (
+        np.where(np.isin(np.arange(scaling.size), new) | (is_stale & is_unlike), scales, before)
+        if scaling.given
+        else scales
+    )
+    return scaling if (scales == before).all() else replace(scaling, planned=tuple(map(tuple, scales.tolist())))

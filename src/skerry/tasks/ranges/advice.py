@@ -1,0 +1,101 @@
+"""The ranges of a sample's columns, rounded so that they show no reading, and the line that states them."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import torch
+
+from skerry.data.devices import tolerated
+from skerry.formats.ranges import Columns, SiteRanges
+from skerry.tasks.objective import Objective
+from skerry.tasks.ranges.measuring import as_rows, moments
+from skerry.tasks.scaling.far import Range, are_near
+from skerry.tasks.scaling.standardized import MARGIN, SPREADS
+
+MOST_COLUMNS = 256  # of more, all get one range
+STEPS = 8  # of the grid that a range is rounded out to, at least and within a factor of 2.5
+
+
+def ranges_in(objective: Objective, batches: Sequence[Any], least_rows: int = 1) -> SiteRanges:
+    """Of the first input and of the targets. An end goes by the mean of the `least_rows` outermost readings."""
+    features = targets = None
+    with tolerated():
+        parts = [objective.parts(batch) for batch in batches]
+        features = _columns([each.features for each in parts], least_rows, are_clamped=True)
+        if objective.kind not in ("classes", "flags"):
+            wanted = [each.targets[:, None] if each.targets.ndim == 1 else each.targets for each in parts]
+            targets = _columns(wanted, least_rows, are_clamped=False)
+    return SiteRanges(features, targets)
+
+
+def _columns(tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: bool) -> Columns | None:
+    """The signals lie along the axis on which the readings' sizes differ most."""
+    if not tensors[0].is_floating_point() or tensors[0].ndim < 2:
+        return None
+    sizes = (tensors[0].double().nan_to_num(0, 0, 0).abs().median(0).values + 1e-30).log()
+    axes = [axis for axis in range(-1, -tensors[0].ndim, -1) if len({each.shape[axis] for each in tensors}) == 1]
+    axis = max(axes, key=lambda axis: float(sizes.var(axis, correction=0).mean()), default=-1)
+    size = tensors[0].shape[axis] if axes and tensors[0].shape[axis] <= MOST_COLUMNS else 1
+    rows = np.concatenate([as_rows(each, axis, size) for each in tensors])
+    far = Range.of(rows).far(rows) & are_clamped
+    if len(rows) < 2 * least_rows:
+        return None
+    usual = np.where(far, np.nan, rows)
+    low, high = (sign * moments(np.sort(sign * usual, 0)[:least_rows])[0] for sign in (1, -1))
+    room = MARGIN * (high - low) * (least_rows > 1)  # for the readings beyond those means
+    if not are_clamped:  # so the range only sets a scale
+        low, high, room = (mean := moments(usual)[0]), mean, SPREADS / 2 * moments(usual)[1]
+    is_hidden = np.isfinite(usual).sum(0) >= 2 * least_rows
+    pairs = [_rounded_out(*pair) for pair in np.where(is_hidden, [low - room, high + room], 0).T]
+    low, high = np.array(pairs).T
+    far = np.abs(rows - (low + high) / 2) > (0.5 + MARGIN) * (high - low)
+    far &= are_clamped
+    return Columns(axis, tuple(pairs), tuple(np.flatnonzero(far.any(0)).tolist()))
+
+
+def _rounded_out(low: float, high: float) -> tuple[float, float]:
+    width = high - low or max(1.0, abs(low))
+    power = 10.0 ** math.floor(math.log10(width / STEPS))
+    step = max(each * power for each in (1, 2, 5) if each * power <= width / STEPS or each == 1)
+    first, last = math.floor(low / step), math.ceil((high if high > low else low + width) / step)
+    return float(f"{first * step:.12g}"), float(f"{last * step:.12g}")
+
+
+def pooled(sites: Sequence[SiteRanges]) -> tuple[SiteRanges, list[int]]:
+    """Ranges that cover all sites but those that are far from the rest, and the places of those."""
+    left_out, parts = set[int](), list[Columns | None]()
+    both = [each.features for each in sites], [each.targets for each in sites]
+    forms = [Counter((x.axis, len(x.ranges)) for x in part if x).most_common(1) for part in both]
+    alike = [
+        {at: x for at, x in enumerate(part) if x and (x.axis, len(x.ranges)) == form[0][0]}
+        for part, form in zip(both, forms, strict=True)
+    ]
+    for part in filter(None, alike):
+        is_near = are_near(np.array([moments(np.array(each.ranges).T) for each in part.values()]))
+        left_out |= {at for at, counts in zip(part, is_near, strict=True) if not counts}
+    for part in alike:
+        near = [each for at, each in part.items() if at not in left_out]
+        ends = np.array([each.ranges for each in near])
+        pairs = zip(ends[:, :, 0].min(0).tolist(), ends[:, :, 1].max(0).tolist(), strict=True) if near else ()
+        far = tuple(sorted({column for each in near for column in each.far}))
+        parts.append(Columns(near[0].axis, tuple(pairs), far) if near else None)
+    return SiteRanges(parts[0], parts[1]), sorted(left_out)
+
+
+def line_for(found: SiteRanges, *, has_plain_parent: bool = False) -> str:
+    """The advice that ends a refusal."""
+    features, targets = found.features, None if has_plain_parent else found.targets
+    arguments = [_argument("features", "axis", features) if features else "features=[(low, high), ...]"]
+    arguments += [_argument("targets", "target_axis", targets)] if targets else []
+    far = features.far[:8] if features else ()
+    note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range. "
+    wrapper = "clamped" if has_plain_parent else "Standardized"
+    return f"{note * bool(far)}End build_model with: return skerry.{wrapper}(model, {', '.join(arguments)})"
+
+
+def _argument(name: str, axis_name: str, columns: Columns) -> str:
+    pairs = ", ".join(f"({low:.12g}, {high:.12g})" for low, high in columns.ranges)
+    return f"{name}=[{pairs}]" + f", {axis_name}={columns.axis}" * (columns.axis != -1)
