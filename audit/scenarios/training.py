@@ -2,7 +2,7 @@
 
 import time
 
-SABOTAGE = {1: "raise 20", 2: "hang 20", 4: "nan 20", 5: "explode 20"}
+SABOTAGE = {1: "raise 85", 2: "hang 20", 4: "nan 20", 5: "explode 20"}
 
 
 def killed_in_training(stage):
@@ -51,8 +51,13 @@ def bad_user_code(stage):
     fleet.until_finished(fleet.sites)
     for site in victims:
         fleet.claim("it keeps for its peers", site.events("holding"), site)
-        frozen = site.events("frozen")
-        fleet.claim("it contributes its last sound checkpoint", frozen and 0 < frozen[0]["steps"] <= 20, (site, frozen))
+        frozen, last = site.events("frozen"), int(SABOTAGE[fleet.sites.index(site)].split()[1])
+        if site is hangs:
+            reasons = [event["reason"] for event in site.events("excluded")]
+            fleet.claim("it has hardly trained, and gives way", not frozen and "training" in str(reasons), reasons)
+        else:
+            is_sound = frozen and 0 < frozen[0]["steps"] <= last
+            fleet.claim("it contributes its last sound checkpoint", is_sound, (site, frozen))
 
 
 SCENARIOS = [killed_in_training, wiped_in_training, bad_user_code]
