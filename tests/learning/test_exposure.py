@@ -21,6 +21,7 @@ from tests.trainer.sites import TASK
 
 SHOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit that only one row excites holds that row")
 LOUD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gradient is mostly the rows that are got wrong")
+SMALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="without such losses, small sites lose aligning")
 
 
 @pytest.mark.parametrize("least_rows", [LEAST_ROWS, pytest.param(16, marks=SHOWS)])
@@ -62,10 +63,10 @@ def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
     assert (guesses @ normalize(rows.features).T).abs().max() < 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without such losses, small sites lose all of aligning")
-def test_no_loss_on_a_few_steering_rows_leaves_a_site():
-    model, rows = torch.nn.Linear(32, 4), Rows(torch.randn(100, 32), torch.arange(100) % 4)
-    source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 4, "", "", 0)), model, 0, None)
-    member = Member(Replica(model, WholeSettings()), source, CodingSettings(), 100, LEAST_ROWS, cells=1)
+@pytest.mark.parametrize(("count", "sites"), [pytest.param(100, 4, marks=SMALL), (2000, 600)])
+def test_no_loss_on_a_few_steering_rows_leaves_a_site(count, sites):
+    model, rows = torch.nn.Linear(32, 4), Rows(torch.randn(count, 32), torch.arange(count) % 4)
+    source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, sites, "", "", 0)), model, 0, None)
+    member = Member(Replica(model, WholeSettings()), source, CodingSettings(), count, LEAST_ROWS, cells=1)
     member.score_view()
     assert not 0 < member.reading().withheld.rows < LEAST_ROWS

@@ -62,7 +62,7 @@ def test_a_site_of_17_million_rows_scores_few_and_among_them_each_rare_fault():
     labels[9_000_000:9_002_000], labels[::1000] = 2, 1
     cut = cut_of(Rows(torch.zeros(1, 1).expand(len(labels), 1), labels), sites=600)
     judged = labels[cut.judging].numpy()
-    assert len(cut.steering) == 32 and len(judged) < 2500 and len(cut.untrained) < 0.05 * len(labels)
+    assert len(cut.steering) == 48 and len(judged) < 2500 and len(cut.untrained) < 0.05 * len(labels)
     assert np.bincount(judged)[1:].min() >= 39
     assert np.allclose(np.bincount(judged, cut.weights) / len(judged), labels.bincount() / len(labels))
     assert (labels[cut.evenly] > 0).sum() < 10

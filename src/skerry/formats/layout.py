@@ -7,6 +7,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from skerry.formats.lineage import Form, Inheritance
+from skerry.formats.roles import Role, Weights
 from skerry.formats.structure import SCALES_PREFIX, Probe, Scaling, Structure
 
 
@@ -18,6 +19,7 @@ class TensorSpec(Struct, frozen=True):
     aliases: tuple[str, ...] = ()  # other names of the same tied tensor, which is sent once
     core: tuple[int, int] | None = None  # only this many of its first rows and columns move; None stands for all
     changes: bool = False  # it is not trainable, and yet training is known to change it
+    stated: Weights | UnsetType = UNSET  # by the task's contract
 
     @property
     def size(self) -> int:
@@ -29,6 +31,10 @@ class TensorSpec(Struct, frozen=True):
         if not (self.trainable or self.changes):
             return 0
         return self.size if self.core is None else math.prod((*self.core, *self.shape[2:]))
+
+    @property
+    def role(self) -> Role | None:
+        return self.stated.role if self.stated else None
 
     @property
     def is_float(self) -> bool:

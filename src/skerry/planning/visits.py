@@ -48,7 +48,7 @@ BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 45))
 
 def directions(layout: Layout, cut: WholeSettings) -> float:
     """How many a gradient's factors have for the mean weight, up to a constant."""
-    shapes = (shape for tensor in _moving(layout) for shape in block_shapes(tensor.shape, cut))
+    shapes = (shape for tensor in _moving(layout) for shape in block_shapes(tensor.shape, cut, tensor.role))
     values = sum(tensor.size for tensor in _moving(layout))
     return 1 + sum((rows * columns) ** 2 / (rows + columns) for rows, columns in shapes) / values
 
@@ -74,7 +74,7 @@ class VisitCosts:
     @cached_property
     def _matrices(self) -> list[tuple[int, int]]:
         """The shapes of all blocks but those of vectors."""
-        return [shape for tensor in _moving(self.layout) for shape in block_shapes(tensor.shape, self.cut)]
+        return [shape for tensor in _moving(self.layout) for shape in block_shapes(tensor.shape, self.cut, tensor.role)]
 
     @property
     def blocks(self) -> int:

@@ -46,7 +46,7 @@ from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.tasks.undo import modes_kept, random_state_kept
-from skerry.tasks.weights import check_patterns
+from skerry.tasks.weights import check_patterns, with_stated
 from skerry.tensors.scales import fold, unfold
 from skerry.tensors.state import State, state_digest
 
@@ -90,7 +90,8 @@ def initial_model(
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
-    layout = traced(layout_of(model), model, task.traced_loss, [partial(_first_batch, source) for source in sources])
+    layout = with_stated(layout_of(model), task.contract, model)
+    layout = traced(layout, model, task.traced_loss, [partial(_first_batch, source) for source in sources])
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize or isinstance(model, Standardized) else layout.unscaled
     if parent:

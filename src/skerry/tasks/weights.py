@@ -3,10 +3,12 @@
 from dataclasses import replace
 from fnmatch import fnmatchcase
 
+from msgspec import UNSET, structs
 from torch import Tensor, nn
 
 from skerry.errors import BadInput
 from skerry.fleet.units import list_names
+from skerry.formats.layout import Layout
 from skerry.formats.roles import Weights
 from skerry.tasks.contract import Contract
 
@@ -21,6 +23,14 @@ def stated_weights(contract: Contract, model: nn.Module) -> dict[Tensor, Weights
         facts = stated.get(weight, Weights())
         stated[weight] = replace(facts, role=facts.role or "matrix")
     return stated
+
+
+def with_stated(layout: Layout, contract: Contract, model: nn.Module) -> Layout:
+    """For the planner and for sketched passes, which do not have the contract."""
+    facts = stated_weights(contract, model) if contract.weights else {}
+    stated = {name: facts[weight] for name, weight in _named(model).items() if weight in facts}
+    tensors = tuple(structs.replace(each, stated=stated.get(each.name, UNSET)) for each in layout.tensors)
+    return structs.replace(layout, tensors=tensors)
 
 
 def check_patterns(contract: Contract, model: nn.Module, place: str) -> None:

@@ -45,7 +45,7 @@ class Rules:
 
     @property
     def most_steering(self) -> int:
-        return max(SITE_ROWS, math.ceil(FLEET_ROWS / self.sites))
+        return max(SITE_ROWS, self.least_rows, math.ceil(FLEET_ROWS / self.sites))
 
 
 class _Sizes(NamedTuple):

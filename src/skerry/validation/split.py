@@ -91,7 +91,7 @@ class Withholding:
                 usable = 1 - skipped_rows(data).count / reader.rows
                 stored = self._renewed(stored, is_ours, reader, usable, labels() if labels else stated_labels(data))
         assert stored is not None and stored.scored is not None
-        uses, most = stored.uses, Rules(self.site.count, (), 0).most_steering
+        uses, most = stored.uses, Rules(self.site.count, (), self.least_rows).most_steering
         steering = np.flatnonzero(uses == STEERS)
         steering = steering[:: math.ceil(len(steering) / (2 * most)) or 1]
         parts = [steering, np.array(stored.scored, np.int64), np.flatnonzero(uses != TRAINS)]

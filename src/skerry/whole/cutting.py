@@ -35,9 +35,9 @@ def places(matrix: tuple[int, int], settings: WholeSettings, cost: int = 1) -> l
     return list(itertools.product(even_parts(matrix[0], counts[0]), even_parts(matrix[1], counts[1])))
 
 
-def block_shapes(shape: tuple[int, ...], settings: WholeSettings) -> list[tuple[int, int]]:
+def block_shapes(shape: tuple[int, ...], settings: WholeSettings, role: Role | None = None) -> list[tuple[int, int]]:
     """None for a vector, since those are packed together."""
-    found = places(matrix, settings) if min(matrix := as_matrix(shape, settings)) > 1 else []
+    found = places(matrix, settings) if min(matrix := as_matrix(shape, settings, role)) > 1 else []
     return [(rows.stop - rows.start, columns.stop - columns.start) for rows, columns in found]
 
 

@@ -2,6 +2,7 @@
 
 import copy
 import importlib
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,12 +12,14 @@ from torch import nn
 import skerry
 from skerry.errors import BadInput
 from skerry.formats.whole import WholeSettings
+from skerry.learning.align.shared import SharedModel
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate.trial import set_up
 from skerry.learning.whole.replica import Replica
 from skerry.tasks.loading import SiteInfo, load_task
-from skerry.tasks.model import initial_model
+from skerry.tasks.model import initial_model, state_of
 from skerry.tasks.objective import Objective
 from skerry.whole import owner
 from skerry.whole.parts import parts_of
@@ -163,3 +166,33 @@ def test_a_pattern_that_fits_nothing_is_refused(tmp_path):
 def test_an_unknown_role_or_an_unsound_rate_is_refused(wrong):
     with pytest.raises(TypeError, match=f"{next(iter(wrong))} must be"):
         skerry.Weights(**wrong)
+
+
+STATING = """
+import skerry, torch
+CONTRACT = skerry.Contract(weights={"*.weight": skerry.Weights(%s)})
+def build_model(): return torch.nn.Sequential(torch.nn.Linear(64, 64, bias=False))
+def site_data(site): return torch.randn(200, 64), torch.randn(200, 64)
+"""
+
+
+def set_up_stating(path, facts, turns):
+    path.write_text(STATING % facts)
+    return set_up(trial_of(next(grid(f"task={path} sites=8 cell_size=4 budget=200 turns={turns}"))))
+
+
+def test_the_planner_foresees_the_bytes_of_a_stated_role(tmp_path):
+    plain, stated = (set_up_stating(tmp_path / f"t{len(x)}.py", x, "whole").visits for x in ("", 'role="values"'))
+    assert stated.gradient_bytes > 4 * plain.gradient_bytes
+
+
+def test_sketched_passes_obey_a_stated_role_and_rate(tmp_path):
+    begun = []
+    for facts in ("", 'role="values", rate=0.25'):
+        setup = set_up_stating(tmp_path / f"t{len(facts)}.py", facts, "sketch")
+        state = state_of(setup.initial)
+        model = SharedModel(setup.align.sums, setup.initial, state, state, 0)
+        model.begin(mock.Mock(number=0), [], [])
+        begun.append(model.descent)
+    plain, stated = (np.linalg.norm([block._length for block in each.blocks]) for each in begun)
+    assert begun[1].weights["0.weight"].shape == (64 * 64, 1) and stated == pytest.approx(plain / 4)

@@ -8,6 +8,7 @@ operations only, so that it is the same everywhere.
 import itertools
 import math
 from collections.abc import Mapping, Sequence
+from dataclasses import astuple
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ import torch
 from torch import Tensor
 
 from skerry.formats.align import AlignSettings
+from skerry.formats.roles import Weights
 from skerry.learning.align.sketch import Directions, RankScheduler, Shape, Sketch
 from skerry.learning.align.slices import spread
 from skerry.learning.align.whitening import TINY, Side
@@ -106,15 +108,24 @@ class Descent:
     """`weights` has each tensor as a matrix."""
 
     def __init__(
-        self, start: Mapping[str, Values], pass_bytes: int, settings: AlignSettings, seed: int, device: torch.device
+        self,
+        start: Mapping[str, Values],
+        pass_bytes: int,
+        settings: AlignSettings,
+        seed: int,
+        device: torch.device,
+        stated: Mapping[str, Weights] = {},
     ) -> None:
         self._settings, values = settings, int(8 * pass_bytes / settings.bits)
         self.weights: dict[str, Tensor] = {}
         self.blocks: list[Block] = []
         for name, tensor in start.items():
-            matrix = self.weights[name] = torch.tensor(tensor.reshape(*tensor.shape[:1] or (1,), -1), device=device)
-            least = LEAST_MATRIX_SPREAD / math.sqrt(matrix.shape[1]) if tensor.ndim > 1 else LEAST_VECTOR_SPREAD
-            size = max(spread(rest), least) if (rest := unmasked(tensor, masks_in(tensor))).size else least
+            role, rate = astuple(stated.get(name, Weights()))
+            sides = (tensor.size,) if role == "values" else tensor.shape or (1,)
+            shape = (-1, sides[-1]) if role == "stack" and sides[1:] else (sides[0], -1)
+            matrix = self.weights[name] = torch.tensor(tensor.reshape(shape), device=device)
+            least = LEAST_MATRIX_SPREAD / math.sqrt(matrix.shape[1]) if sides[1:] else LEAST_VECTOR_SPREAD
+            size = rate * (max(spread(rest), least) if (rest := unmasked(tensor, masks_in(tensor))).size else least)
             for rows, columns in itertools.product(*(_cuts(side, LONGEST_SIDE * values) for side in matrix.shape)):
                 self.blocks.append(Block(name, matrix, (rows, columns), size, settings, seed + len(self.blocks)))
         self._matrices = [block for block in self.blocks if min(block.shape) > 1]

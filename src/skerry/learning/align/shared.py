@@ -132,7 +132,8 @@ class SharedModel:
                 self._tensors[name].copy_(to_torch(values))  # with a new version, which a scaler watches for
         start = {name: self._average[name].astype(np.float32, copy=False) for name in self.parameters}
         device, seed = next(iter(self.parameters.values())).device, self._seed + (turn.number << 16)
-        self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, seed, device)
+        stated = {each.name: each.stated for each in self._layout.tensors if each.stated}
+        self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, seed, device, stated)
         for name, weights in self.descent.weights.items():
             weights.copy_(to_torch(handed[name]).view_as(weights))
         self.notes = notes = msgspec.msgpack.decode(state[0], type=_Notes) if state else _Notes()
