@@ -59,7 +59,7 @@ Each member's `Fit` has the slope of its targets on the outputs, with a standard
 A model can also gain only by telling sites apart, which no site's own fit shows. So a loss a quarter below the average's forbids that retreat.
 A model that would have left a plateau later than that now gets a lower rate, which is wrong for it. The slowest starter of the zoo, the LSTM, is well above chance at 10%.
 
-**The fleet does not raise its rate.** In 300 exact passes, 2.5 times the rate gained the transformer, the LSTM and the experts 2 to 3 points. The higher floor gave two of them more than that.
+**The fleet did not raise its rate,** [until later](finding-the-rate.md). In 300 exact passes, 2.5 times the rate gained the transformer, the LSTM and the experts 2 to 3 points. The higher floor gave two of them more than that.
 We found no signal for raising it that we trust. Comparing two models a lap apart always favours the shorter step, as [sketched passes found](rates-in-long-runs.md). We reasoned so, and did not build it.
 
 ## What gained too little
@@ -91,5 +91,6 @@ A fleet that could raise its rate with its decay would close most of the gap.
 - The decay erases what absent sites have taught. Two sites of eight with classes of their own were away from 50% to 95% of the passes. Without decay meanwhile, three seeds scored 97.0, 97.0 and 97.2, for 95.3, 96.7 and 95.7. The steering is not told of such absences, so this is not built.
 - A second retreat leaves 2% of the rate. Three real runs of a small MLP with a good average took it, and ended over 2 points below one that did not.
 - The width of 32 leaves the zoo's transformer four directions a gradient. In 300 passes it scores 92 exact and 81 coded. That is the cost of [rounding](size.md), and not of the step.
-- Sketched passes keep their own floor, and ignore stated roles and rates.
-- The planner does not know stated roles, so it underrates the bytes of a large matrix that is sent as values.
+- Sketched passes keep their own floor.
+
+[The fleet's rate](finding-the-rate.md) has since mended the first two. The plan's layout now records stated roles, so the planner and sketched passes obey them too.

@@ -16,6 +16,8 @@ A fifth of its labels are noise, so the sites overfit. These are accuracies in t
 **Chosen.** Neither. Silent fleets lost all that aligning gains. More steering rows cost up to 5 points, and do not help the smallest sites, whose losses show most.
 The same peer also gets the site's [gradient](gradients-show-rows.md), which shows more.
 
-**Not tried.** Raising the 32 to 48 only at large sites. It would cost little, and hide little that 32 rows do not. It also changes which rows every large fleet withholds.
+**Since 0.14.0,** a site of a large fleet steers with `least_rows` in place of 32, if that is within its 4%. So only sites with under 1,200 rows are left, by default.
 
-**Test.** `test_no_loss_on_a_few_steering_rows_leaves_a_site` is expected to fail.
+**Not built.** Pooling the losses within a cell would need masks that cancel, since the caller gets each reading. That takes a second round whenever a member fails, and the steering could no longer keep each site's last word, which is what makes it ignore who is present.
+
+**Test.** `test_no_loss_on_a_few_steering_rows_leaves_a_site` is expected to fail for a small site.
