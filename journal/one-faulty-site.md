@@ -47,6 +47,15 @@ The gauge's bounds are 4 and 6. The nearest that a sound site came was 2.6 and 3
 ## What was not chosen, and what failed
 
 - **A plain multiple of the peers' norm** was not built. Where the pooled gradient is zero, a site that alone has a class balances all the others, so no multiple both spares it and stops a factor of 16. Its loss is what tells it apart.
+  It was built for 0.14.0 all the same, to be rid of the excuses: `capped.py` holds each group to eight times its peers', and never raises one. On seed 1, against the gauge as it is:
+
+  | Fleet | The gauge | The cap |
+  | --- | --- | --- |
+  | `lone.py`, 4 and 16 sites | 89.6; 89.2 | 89.2; 86.2, and the sound site is named |
+  | `clusters`, hidden × 16; × 65,536 | 73.5; 73.0, from the table above | 63.5; 66.1 |
+  | `clusters`, all layers ÷ 65,536 | 73.3, likewise | 71.1, and the three sound sites are named |
+
+  So the gauge stays, with its excuses.
 - **A fault hides once it has won.** After training with SGD at 16 times, the site's gradient in the passes was only 3 times its peers', since the model then fitted it. So it must be held from the first meetings, and stays held at half the bound.
 - **Taking back the whole stride** also took back the drift correction, whose sum over the fleet must be zero. The average fell from 59 to 19. With that push excused it is 37 at a wrong rate, and 66.5 in place of 57.9 at 16 times under SGD.
   Shortening all layers alike gave a final 69.4 there, and block by block 72.1.

@@ -1,5 +1,6 @@
 """Raw readings get the plan's scales where those suit the model. Otherwise the line that `plan` prints mends it."""
 
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -10,14 +11,16 @@ from torch.nn import functional as F
 
 import skerry
 from skerry.errors import BadInput
+from skerry.formats.manifest import Manifest
 from skerry.learning.recipe import Recipe
 from skerry.tasks.checks.readings import site_refusal
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.model import initial_model, restore
+from skerry.tasks.model import initial_model, layout_of, restore, state_of
 from skerry.tasks.ranges.advice import line_for, pooled, ranges_in
 from skerry.tasks.ranges.measuring import sampled
+from skerry.tensors.scales import fold
 from tests.tasks.test_tracing import Net
 
 L = nn.Linear
@@ -163,6 +166,22 @@ def test_stated_ranges_need_no_rows_and_the_shipped_model_clamps():
         assert other(1e3 * x).equal(final(1e3 * x))
 
 
+@pytest.mark.parametrize(
+    ("mean", "spread", "is_refused"),
+    [(8, 3, True), (0, 0.002, True), (1, 0.01, True), (0.5, 0.3, False), ([0, 0, 2], [1, 1, 0.01], False)],
+    ids=str,
+)
+def test_a_site_refuses_mildly_raw_readings_if_plan_has_seen_none(mean, spread, is_refused):
+    task = task_of(
+        build_model=lambda: nn.Sequential(L(3, 8), L(8, 1)), site_data=lambda _: Path("no such file").read_text()
+    )
+    model, z = initial_model(task, 0), torch.randn(8, 32, 3, generator=torch.Generator().manual_seed(0))
+    batches = list(zip(torch.tensor(mean) + torch.tensor(spread) * z, z[..., :1], strict=True))
+    assert (
+        "made without any rows" in str(site_refusal(model, task.objective_for(batches[0]), batches, "a"))
+    ) == is_refused
+
+
 @pytest.mark.parametrize("before", [3, RANGES], ids=["counts", "ranges"])
 def test_wider_ranges_keep_what_last_months_file_computes(tmp_path, before):
     may = shipped(*planned(build_model=lambda: skerry.Standardized(mlp(), before, before)))
@@ -170,6 +189,16 @@ def test_wider_ranges_keep_what_last_months_file_computes(tmp_path, before):
     wider, (x, _) = [(0, 25), (0, 2200), (600, 800)], rows(1)
     _, june = planned(path, build_model=lambda: skerry.Standardized(mlp(), wider, wider))
     torch.testing.assert_close(june(x), may(x), rtol=1e-4, atol=1e-2)
+
+
+def test_a_sensor_that_read_nothing_last_month_gets_its_scale_when_it_comes_alive(tmp_path, monkeypatch):
+    _, may = planned(site_data=lambda site: (rows(0)[0] * torch.tensor([1, 1, 0]), rows(0)[1]))
+    state, scales = fold(layout_of(may), state_of(may))
+    save_file({name: torch.from_numpy(values) for name, values in state.items()}, path := tmp_path / "may.safetensors")
+    blank = dict.fromkeys(["parent", "bits"]) | dict.fromkeys(["plan", "initial_digest", "model_digest"], "")
+    manifest = Manifest(run="may", contributors=(), excluded=(), scales=scales, **blank)
+    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest)
+    assert worst_r2(shipped(*planned(path))) > 0.97
 
 
 def spiked(seed):
@@ -243,7 +272,7 @@ def test_the_sites_ranges_show_no_reading_and_pool_to_a_line_without_the_far_sit
     found = [ranges_in(task.meaning, sampled(task.site_data(site)), 16) for site in SITES]
     assert found[1].features.ranges == tuple(wide := [(1, 15), (900, 1900), (676, 704)])
     ranges, far = pooled(found)
-    assert far == [0] and f"Standardized(model, features={wide}, targets=[(" in line_for(ranges)
+    assert far == [0] and f"Standardized(model, features={wide}, targets={wide})" in line_for(ranges)
 
 
 def test_ranges_that_miss_most_of_a_column_are_refused_where_the_rows_can_be_read():

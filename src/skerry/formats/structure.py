@@ -47,6 +47,7 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     given: tuple[tuple[float, ...], ...] = ()  # the means and spreads of a parent's weights, or of stated ranges
     new: tuple[int, ...] = ()  # in plans up to 0.13.0: the columns that the parent never read
     planned: tuple[tuple[float, ...], ...] = ()  # those that the run trains on, if they are others
+    is_measured: bool = False  # on rows that `plan` could read. No plan up to 0.13.0 says so
     gain: float = 0.0  # by which the targets' units enlarge the gradient of a loss that is not one of torch's
 
 

@@ -85,16 +85,14 @@ def stated(model: nn.Module, layout: Layout) -> Scales:
 def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool) -> Scaling:
     """The weights that a layer is `given` keep their scales. Only its `new` columns take measured ones.
 
-    In a run that `is_unlike` its parent, as when a sensor has taken another's place, so do columns that no longer fit.
+    So does a column that no longer fits, if the parent only knew it as a constant, or if the run `is_unlike` its
+    parent, as when a sensor has taken another's place.
     """
-    scaling = replace(scaling, given=given.get(scaling.name, ()))
+    scaling = replace(scaling, given=given.get(scaling.name, ()), is_measured=scaling.name in measured)
     if scaling.name not in measured:
         return scaling
     scales, before = np.array(measured[scaling.name]), np.array(scaling.given or [[0.0], [1.0]])
     is_stale = (np.hypot(scales[0] - before[0], scales[1]) > STALE * before[1]) | (STALE * scales[1] < before[1])
-    scales = (
-        np.where(np.isin(np.arange(scaling.size), new) | (is_stale & is_unlike), scales, before)
-        if scaling.given
-        else scales
-    )
+    is_stale &= is_unlike | ((before[1] == 1) & (not is_identity(before)))
+    scales = np.where(np.isin(np.arange(scaling.size), new) | is_stale, scales, before) if scaling.given else scales
     return scaling if (scales == before).all() else replace(scaling, planned=tuple(map(tuple, scales.tolist())))

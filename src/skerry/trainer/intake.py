@@ -12,7 +12,7 @@ from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.tasks.checks.readings import coarse_problem, range_problem
+from skerry.tasks.checks.readings import coarse_problem, range_problem, unplanned_problem
 from skerry.tasks.checks.units import loss_problem
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining
@@ -37,7 +37,7 @@ class Intake:
         self._bundle, self._trainee, self._loop = bundle, trainee, loop
         self._is_loop = self._is_first = True
         self._is_checked = bundle.plan.training.checks_readings_of(bundle.name)
-        self._inputs, self._watched_rows = Inputs(trainee.model), 0
+        self._inputs, self._watched_rows, self._had_trained = Inputs(trainee.model), 0, False
 
     @cached_property
     def _far(self) -> FarTargets:
@@ -86,13 +86,14 @@ class Intake:
         if not (self._is_loop and self._is_checked and self._watched_rows < WATCHED_ROWS):
             yield
             return
+        self._had_trained |= not self._watched_rows and self._trainee.steps > 0
         with self._inputs.recording(), eagerly():
             yield
         self._watched_rows += rows_in(batch)
-        if self._watched_rows >= WATCHED_ROWS and (
-            problem := range_problem(self._inputs.met) or coarse_problem(self._trainee.model)
-        ):
-            raise UnfitTraining(_LOOPS_INPUTS.format(problem))
+        if self._watched_rows >= WATCHED_ROWS:
+            problem = range_problem(met := self._inputs.met) or coarse_problem(self._trainee.model)
+            if problem := problem or (None if self._had_trained else unplanned_problem(met)):
+                raise UnfitTraining(_LOOPS_INPUTS.format(problem))
 
     def _admitted(self, given: Any) -> Any:
         """A task's batch follows its rows' indexes, and its Dataset has left out the rows outside the range."""

@@ -16,7 +16,19 @@ from skerry.tasks.checks.units import converting_refusal, loss_problem
 from skerry.tasks.conversion import converted_for, scalers_of
 from skerry.tasks.objective import Objective, line_up
 from skerry.tasks.ranges.advice import line_for, ranges_in
-from skerry.tasks.ranges.measuring import FINEST, Met, as_rows, met_in, moments, scales_of, watching
+from skerry.tasks.ranges.measuring import (
+    FINEST,
+    WIDEST,
+    Met,
+    are_standard,
+    as_rows,
+    column_scales,
+    met_in,
+    moments,
+    scales_of,
+    watching,
+    without_far,
+)
 from skerry.tasks.scaling.far import FAR_SPREADS, Range
 from skerry.tasks.scaling.last_layers import writers
 from skerry.tasks.scaling.scaler import SPIKE_SPREADS, InputScaler, OutputScaler, Scaler, channel_axis
@@ -60,13 +72,27 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
     return None
 
 
+def unplanned_problem(met: Met) -> str | None:
+    """Whether a layer meets raw readings that no plan has seen. A few narrow columns may only describe the site."""
+    for place, rows in met.items():
+        if isinstance(place, Clamp) or place.scaling.is_measured or place.scaling.given:
+            continue
+        if is_identity(place.values.numpy()):  # or else an earlier release has measured them
+            scales, varies = column_scales(rows := without_far(rows)), moments(rows)[1] > 0
+            is_raw = ~are_standard(scales)
+            if (np.hypot(*scales) > WIDEST).any() or (is_raw & varies).sum() > MOST * varies.sum():
+                return f"{_name(place, is_raw.argmax())} is in raw units, and the plan was made without any rows"
+    return None
+
+
 def site_refusal(
     model: nn.Module, objective: Objective, batches: Sequence[Any], site: str, *, has_begun: bool = False
 ) -> BadInput | None:
     """`model` is on the CPU, with the scales that the site trains on. Once it `has_begun`, the model is not judged."""
-    problem = range_problem(met_in(model, objective, batches), counts_spikes=not has_begun)
+    problem = range_problem(met := met_in(model, objective, batches), counts_spikes=not has_begun)
     if not (problem or has_begun):
-        problem = _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches)
+        problem = unplanned_problem(met) or _layer_problem(model, objective, batches)
+        problem = problem or _targets_problem(model, objective, batches)
     if not problem:
         return None
     shared = (

@@ -15,6 +15,8 @@ from skerry.tasks.ranges.measuring import as_rows, moments
 from skerry.tasks.scaling.far import Range, are_near
 from skerry.tasks.scaling.standardized import MARGIN, SPREADS
 
+OUTERMOST = 0.001  # of a column's readings at each end, or else a large sample would give a wide range
+WIDER = 4.0  # or narrower than a target's range, at most, for a feature's to stand in
 MOST_COLUMNS = 256  # of more, all get one range
 STEPS = 8  # of the grid that a range is rounded out to, at least and within a factor of 2.5
 
@@ -43,8 +45,8 @@ def _columns(tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: b
     far = Range.of(rows).far(rows) & are_clamped
     if len(rows) < 2 * least_rows:
         return None
-    usual = np.where(far, np.nan, rows)
-    low, high = (sign * moments(np.sort(sign * usual, 0)[:least_rows])[0] for sign in (1, -1))
+    usual, outermost = np.where(far, np.nan, rows), max(least_rows, round(OUTERMOST * len(rows)))
+    low, high = (sign * moments(np.sort(sign * usual, 0)[:outermost])[0] for sign in (1, -1))
     room = MARGIN * (high - low) * (least_rows > 1)  # for the readings beyond those means
     if not are_clamped:  # so the range only sets a scale
         low, high, room = (mean := moments(usual)[0]), mean, SPREADS / 2 * moments(usual)[1]
@@ -88,12 +90,24 @@ def pooled(sites: Sequence[SiteRanges]) -> tuple[SiteRanges, list[int]]:
 def line_for(found: SiteRanges, *, has_plain_parent: bool = False) -> str:
     """The advice that ends a refusal."""
     features, targets = found.features, None if has_plain_parent else found.targets
+    targets = _like_features(targets, features) if targets and features else targets
     arguments = [_argument("features", "axis", features) if features else "features=[(low, high), ...]"]
     arguments += [_argument("targets", "target_axis", targets)] if targets else []
     far = features.far[:8] if features else ()
     note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range. "
     wrapper = "clamped" if has_plain_parent else "Standardized"
     return f"{note * bool(far)}End build_model with: return skerry.{wrapper}(model, {', '.join(arguments)})"
+
+
+def _like_features(targets: Columns, features: Columns) -> Columns:
+    """A model that forecasts its own signals may add or share them, and then needs one scale for each."""
+    pairs = list(zip(targets.ranges, features.ranges, strict=False))
+    are_alike = (
+        low < (start + end) / 2 < high and 1 / WIDER < (high - low) / (end - start) < WIDER
+        for (start, end), (low, high) in pairs
+    )
+    is_same = len(targets.ranges) == len(features.ranges) and all(are_alike)
+    return Columns(targets.axis, features.ranges) if is_same else targets
 
 
 def _argument(name: str, axis_name: str, columns: Columns) -> str:

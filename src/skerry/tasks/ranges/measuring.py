@@ -17,7 +17,7 @@ from skerry.data.batches import Data, for_model, row_count, shuffled
 from skerry.data.devices import tolerated
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.objective import Objective
-from skerry.tasks.scaling.far import Range
+from skerry.tasks.scaling.far import Flags, Range
 from skerry.tasks.scaling.last_layers import writers
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler, Scaler, channel_axis
 from skerry.tasks.scaling.standardized import Clamp, Units, clamps_in
@@ -146,15 +146,25 @@ def without_far(rows: Floats) -> Floats:
 
 
 def scales_of(rows: Floats, *, leaves_out_far: bool) -> Floats:
-    """The means and spreads to scale by, which change nothing if all columns are about standard.
+    """The means and spreads to scale by, which change nothing if all columns are about standard."""
+    scales = column_scales(without_far(rows) if leaves_out_far else rows)
+    return np.stack([0 * scales[1], scales[1] ** 0]) if are_standard(scales).all() else scales
+
+
+def are_standard(scales: Floats) -> Flags:
+    mean, spread = scales
+    return np.asarray((np.hypot(mean, spread) < WIDEST) & (spread > NARROWEST) & (np.abs(mean) < WIDEST * spread))
+
+
+def column_scales(rows: Floats) -> Floats:
+    """Means and spreads, of which none is 0.
 
     Dividing a flag that is rarely set by its deviation would give huge values. So a spread below 1 counts as what the
     fourth moment suggests, which is the same for a normal distribution.
     """
-    mean, spread = moments(rows := without_far(rows) if leaves_out_far else rows)
+    mean, spread = moments(rows)
     counts = np.isfinite(rows).sum(0).clip(1)
     suggested = np.sqrt(np.nansum((rows - mean) ** 4, 0) / counts / np.maximum(3 * spread**2, 1e-300))
     least = np.maximum(suggested.clip(0, 1), SPARSE_SPREAD * ((rows == 0).sum(0) > SPARSE_SHARE * counts))
     spread = np.maximum(np.where(spread > 0, np.maximum(spread, least), 1), FINEST * np.abs(mean)).clip(1e-20)
-    is_standard = (np.hypot(mean, spread) < WIDEST) & (spread > NARROWEST) & (np.abs(mean) < WIDEST * spread)
-    return np.stack([0 * spread, spread**0] if is_standard.all() else [mean + 0.0, spread])
+    return np.stack([mean + 0.0, spread])
