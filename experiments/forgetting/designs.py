@@ -3,7 +3,7 @@
     python experiments/forgetting/designs.py WORKLOAD DESIGN...
 
 A design is a list such as `mask,real=0.1,made=0.1`. Month one lacks the last class.
-Month two has it, and lacks two others.
+Month two has it, and lacks two others. It needs release 0.13.0.
 """
 
 import copy

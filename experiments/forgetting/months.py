@@ -1,9 +1,9 @@
-"""Runs of a simulated fleet, each from the last one's model: journal/forgetting.md.
+"""Runs of a simulated fleet, each from the last one's model: journal/kept-rows.md.
 
     python experiments/forgetting/months.py "task=faults sites=4 budget=5" "" "1:0 3:0" "1:0.02"
 
 After the trial come the months. "1:0.02" keeps that share of the rows of class 1.
-A month with "plain" keeps no class.
+A month with "plain" uses no kept rows.
 """
 
 import copy
@@ -42,7 +42,7 @@ def run(settings, month, number, parent, path):
     lines = []
     for name, state in states.items():
         load_tensors(model := copy.deepcopy(setup.initial), state)
-        found = score(setup.task, model, setup.task.heldout(FleetInfo(setup.trial.sites, 0)))
+        found = score(setup.task, model, setup.task.heldout(FleetInfo(setup.trial.sites, setup.trial.seed)))
         recall = found.get("recall") or found["flag_recall"]
         listed = " ".join(f"{each or 0:5.1f}" for each in recall[:5] + recall[5:][-1:])
         lines.append(

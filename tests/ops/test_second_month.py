@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import torch
+
 from skerry.tensors.files import read_manifest
 from skerry.verify.wording import NO_GAIN
 from tests.ops.projects import SITES, skerry, skerry_json
@@ -38,8 +40,10 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     roster.write_text("\n".join(kept + added))
     task.write_text(task.read_text().replace("FEATURES, CLASSES = 32, 6", "FEATURES, CLASSES = 33, 7"))
     project.set(init_from="result/final.safetensors")
+    assert "only names can show which of its columns are new" in skerry("plan", project.fleet, status=2)
+    task.write_text(task.read_text().replace("FEATURES, CLASSES = 33, 7", "FEATURES, CLASSES = 32, 7"))
     assert "Raise the budget" not in skerry("plan", project.fleet)
-    assert "These start anew: the end of 0.weight ([256, 33]" in caplog.text and "4.bias ([7]" in caplog.text
+    assert "These start anew: the end of 4.weight ([7, 128]" in caplog.text and "4.bias ([7]" in caplog.text
     schedule(project, "february", startup_s)
     assert {path.parent.name for path in project.out.rglob("parent.safetensors")} == {"new", "away"}
     (project.site("new") / "parent.safetensors").unlink()  # so that its neighbours must send it
@@ -55,6 +59,8 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     assert manifest.parent == "january" and [entry.site for entry in manifest.excluded] == ["away"]
     assert {entry.site for entry in manifest.contributors} == set(running)
     assert project.bundle("new").fetched_parent_path.read_bytes() == (result / "final.safetensors").read_bytes()
+    for name, ages in {"north": {0, 1}, "new": {0}}.items():
+        assert set(torch.load(project.site(name) / "kept/february.pt")["rows"]["ages"].tolist()) == ages
     verdict = skerry_json("verify", second)
     card = verdict["scorecard"]
     assert {each["name"] for each in card["sites"] if "low" in each} == set(running)

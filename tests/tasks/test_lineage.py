@@ -102,17 +102,17 @@ def months(tmp_path):
     return SimpleNamespace(task=task, run=run, is_alike=is_alike)
 
 
-@pytest.mark.parametrize(("features", "has_facts"), [(LAST, True), (MIDDLE, True), (LAST, False)])
+@pytest.mark.parametrize("features", [LAST, MIDDLE])
 @pytest.mark.parametrize("kind", MODELS)
-def test_a_new_sensor_leaves_the_parents_outputs_as_they_were(months, kind, features, has_facts):
-    march, april = months.task(lambda: MODELS[kind](3)), months.task(lambda: MODELS[kind](4), features)
-    if (kind, has_facts) in (("pooled", False), ("normalised", False)):  # no scales show which axis holds the sensors
-        try:
-            assert months.run(march, april, has_facts=False).inherited.unlike
-        except BadInput as error:
-            assert "cannot be placed" in str(error)
-    else:
-        assert months.is_alike(march, april, has_facts=has_facts)
+def test_a_new_sensor_leaves_the_parents_outputs_as_they_were(months, kind, features):
+    assert months.is_alike(months.task(lambda: MODELS[kind](3)), months.task(lambda: MODELS[kind](4), features))
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_a_new_sensor_is_refused_if_the_parent_has_no_record_of_its_own(months, kind):
+    march, april = months.task(lambda: MODELS[kind](3)), months.task(lambda: MODELS[kind](4), LAST)
+    with pytest.raises(BadInput, match=r"only names can show.*widened yourself"):
+        months.run(march, april, has_facts=False)
 
 
 def test_names_place_a_new_sensor_and_a_longer_window_where_no_rows_can_be_read(months):
@@ -120,8 +120,16 @@ def test_names_place_a_new_sensor_and_a_longer_window_where_no_rows_can_be_read(
     assert months.is_alike(march, months.task(**april, source="elsewhere"), read=months.task(**april))
 
 
-def test_a_new_sensor_is_placed_in_windows_that_have_no_names(months):
-    assert months.is_alike(*(months.task(lambda x=x: flat(len(x)), x, change=torch.clone) for x in (OLD, LAST)))
+@pytest.mark.parametrize("features", [LAST, MIDDLE])
+def test_so_is_one_in_rows_that_have_no_names(months, features):
+    """Nothing tells these two apart."""
+    march, april = (months.task(lambda x=x: flat(len(x)), x, change=torch.clone) for x in (OLD, features))
+    with pytest.raises(BadInput, match="only names can show"):
+        months.run(march, april)
+
+
+def test_hidden_units_may_be_added_although_the_rows_have_no_names(months):
+    assert months.is_alike(*(months.task(lambda n=n: flat(3, width=n), change=torch.clone) for n in (16, 24)))
 
 
 def test_new_targets_and_hidden_units_leave_the_old_targets_alone(months):
@@ -151,7 +159,7 @@ REFUSED = {
     "a wider first tower": ({"build": lambda: two_towers(4)}, {"build": lambda: two_towers(6)}, "cannot be placed"),
     "windows that the task flattens": (
         *({"build": lambda x=x: flat(len(x)), "features": x, "change": nn.Flatten()} for x in (OLD, LAST)),
-        "the parent would misread it",
+        "only names can show",
     ),
 }
 

@@ -268,7 +268,7 @@ def _class_mix(plan: Plan, records: Sequence[Record]) -> FleetMix:
 
 
 def _taught(mix: FleetMix, rows: int, before: Taught) -> Taught:
-    """A class that stays scarce, or fades over many months, is held against its best one."""
+    """The most that each class has had. `verify` takes a class that once had enough rows for a known one."""
     counts = [round(share * rows) for share in mix.shares]
     return Taught(
         tuple(map(max, zip_longest(mix.shares, before.shares, fillvalue=0.0))),

@@ -6,7 +6,7 @@ and must get the same.
 
 import math
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -60,6 +60,9 @@ class Inputs(NamedTuple):
             return inputs
         return self
 
+    def has_rows_of(self, shapes: Sequence[Shape]) -> bool:
+        return [each.shape[1:] for each in self.tensors] == [*shapes]
+
     def outputs(self, model: nn.Module) -> list[Tensor]:
         with trial_pass(model, training=False), torch.no_grad():
             copies = with_leaves(self.batch, (each.clone() for each in self.tensors))
@@ -86,18 +89,16 @@ def _made_up_weights(name: str, shape: Shape) -> NDArray[np.float32]:
 def fingerprint_of(model: nn.Module, inputs: Inputs) -> Fingerprint | None:
     """The model holds made-up weights."""
     shapes = tuple((ROWS, *each.shape[1:]) for each in inputs.tensors)
-    outputs = _filled(inputs, shapes, {}).outputs(model)
+    outputs = _filled(inputs, shapes).outputs(model)
     values = _some(outputs)
-    if not (
-        values.isfinite().all() and values.any() and values.equal(_some(_filled(inputs, shapes, {}).outputs(model)))
-    ):
+    if not (values.isfinite().all() and values.any() and values.equal(_some(_filled(inputs, shapes).outputs(model)))):
         return None
     rounded = tuple(float(f"{value:.5g}") for value in values.tolist())
     return Fingerprint(shapes, tuple(tuple(each.shape) for each in outputs), rounded, inputs.is_real)
 
 
-def gives(model: nn.Module, inputs: Inputs, is_old: Mapping[int, Tensor], parents: Fingerprint) -> bool:
-    """The model holds the parent's made-up weights. `is_old` marks the parent's values in a row of some inputs."""
+def gives(model: nn.Module, inputs: Inputs, is_old: Tensor | None, parents: Fingerprint) -> bool:
+    """The model holds the parent's made-up weights. `is_old` marks the parent's values in a row of the first input."""
     outputs = _filled(inputs, parents.inputs, is_old).outputs(model)[: len(parents.outputs)]
     if len(outputs) < len(parents.outputs):
         return False
@@ -109,14 +110,14 @@ def gives(model: nn.Module, inputs: Inputs, is_old: Mapping[int, Tensor], parent
     return bool((values - wanted).abs().quantile(0.9) <= tolerance * wanted.square().mean().sqrt())
 
 
-def _filled(inputs: Inputs, shapes: Sequence[Shape], is_old: Mapping[int, Tensor]) -> Inputs:
+def _filled(inputs: Inputs, shapes: Sequence[Shape], is_old: Tensor | None = None) -> Inputs:
     """Inputs that hold the made-up ones of these shapes."""
     for number, (like, shape) in enumerate(zip(inputs.tensors, shapes, strict=True)):
         whole, old = (
             _values(name, size, like) for name, size in (("new", (ROWS, *like.shape[1:])), (f"{number}", shape))
         )
-        if number in is_old and int(is_old[number].sum()) == old[0].numel():
-            whole[:, is_old[number]] = old.flatten(1)
+        if not number and is_old is not None and int(is_old.sum()) == old[0].numel():
+            whole[:, is_old] = old.flatten(1)
         elif whole.numel() == old.numel():
             whole = old.view(whole.shape)
         else:

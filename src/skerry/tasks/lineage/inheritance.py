@@ -15,16 +15,20 @@ from skerry.errors import BadInput
 from skerry.formats.lineage import Added, Inheritance, Names
 from skerry.tasks.lineage.fingerprint import Inputs, gives, noise
 from skerry.tasks.lineage.parent import Parent
-from skerry.tasks.lineage.sensors import Readers, old_by_names, old_if_last, row_shape
+from skerry.tasks.lineage.sensors import added_places, old_by_names, row_shape
 from skerry.tensors.state import State
 
+UNNAMED = (
+    "only names can show which of its columns are new. So both runs must give the model rows just as read_rows returns "
+    "them, and the new one must have all of the old features"
+)
 BY_HAND = "Keep the parent's sizes, or give init_from a copy of its weights that you have widened yourself."
 
 
 class _Placed(NamedTuple):
     added: dict[str, Added]
     inputs: Inputs | None = None
-    is_old: dict[int, Tensor] = {}  # noqa: RUF012
+    is_old: Tensor | None = None  # of the values in a row of the first input
     doubt: str = ""
 
 
@@ -37,7 +41,6 @@ class Heir:
     load: Callable[[State], None]
     inputs: Inputs | None
     read: Callable[[], tuple[object, Names | None]]
-    is_by_names: bool = False  # whether those have placed the new sensors
 
     def inheritance(self) -> Inheritance:
         parent, renamed = self.parent, self._renamed()
@@ -90,43 +93,27 @@ class Heir:
         return found
 
     def _placed(self) -> _Placed:
-        """By the names of the features. Without them, new sensors must be last, and only one axis may fit that."""
+        """By the names of the features. Nothing else can show where new ones lie among the old."""
         parent, theirs = self.parent, self.parent.form.names
-        is_wider = any(any(growth[1:]) for growth in parent.growth.values())
         names = self._read[1] if theirs else None
         has_more = bool(names and theirs and len(names.features) > len(theirs.features))
-        if not (is_wider and self.inputs):
+        if not (wider := [name for name, growth in parent.growth.items() if any(growth[1:])]):
             return _Placed({}, doubt="no layer was found that has grown by the new features" * has_more)
+        if not self.inputs:
+            raise self._unplaced(
+                "only the task's loss can call the model, so nothing shows which columns are new", wider[0]
+            )
         shapes = [tuple(each.shape[1:]) for each in self._real] or [*map(row_shape, filter(None, self._read[1:]))]
         inputs = self.inputs.shaped(self.model, shapes)
-        readers, is_real = Readers(self.model, parent.growth, inputs), inputs.is_real
-        floats = {number: each for number, each in enumerate(inputs.tensors) if each.is_floating_point()}
-        if names and theirs and (by_names := old_by_names(theirs, names)) is not None:
-            if is_real and 0 in floats and floats[0].shape[1:] == by_names.shape:
-                if has_more and not readers.added(0, by_names):
-                    raise self._unplaced("no layer has grown by just the new features and steps")
-                self.is_by_names = True
-                return _Placed(readers.added(0, by_names), inputs, {0: by_names})
-            if names.window and not by_names.all():
-                raise self._unplaced("the windows are reshaped before the model gets them")
-        ways = [
-            (number, axis, _Placed(added, inputs, {number: is_old}))
-            for number, each in floats.items()
-            for axis, is_old in old_if_last(tuple(each.shape[1:]))
-            if (added := readers.added(number, is_old))
-        ]
-
-        def are_sensors(number: int, axis: int, way: _Placed) -> bool:
-            return any(
-                readers.are_sensors(number, axis, *each, parent.input_scales(each[0])) for each in way.added.items()
-            )
-
-        if len(sure := [way for *where, way in ways if are_sensors(where[0], where[1], way)]) == 1:
-            return sure[0] if is_real else sure[0]._replace(doubt="no rows could be read to see where new sensors lie")
-        if len(ways) > 1:
-            raise self._unplaced("its file does not say which features it read, nor its window")
-        doubt = "the rows have grown, and the parent's file does not say whether by sensors or by steps"
-        return ways[0][2]._replace(doubt=doubt) if ways else _Placed({})
+        is_old = old_by_names(theirs, names) if names and theirs else None
+        if is_old is not None and inputs.is_real and inputs.tensors[0].shape[1:] == is_old.shape:
+            if not (added := added_places(self.model, parent.growth, inputs, is_old)) and has_more:
+                raise self._unplaced("no layer has grown by just the new features and steps")
+            return _Placed(added, inputs, is_old)
+        before = [shape[1:] for shape in parent.form.fingerprint.inputs] if parent.form.fingerprint else []
+        if has_more or not self.inputs.shaped(self.model, before).has_rows_of(before):
+            raise self._unplaced(UNNAMED, wider[0])
+        return _Placed({})
 
     def _difference(self, placed: _Placed) -> str:
         """A model that has only grown, and yet computes something else, is refused."""
@@ -136,7 +123,7 @@ class Heir:
         self.load(parent.made_up_state(placed.added))
         answers = []
         as_before = self.inputs.shaped(self.model, [shape[1:] for shape in parent.form.fingerprint.inputs])
-        for inputs, is_old in ((placed.inputs, placed.is_old), (as_before, {})):
+        for inputs, is_old in ((placed.inputs, placed.is_old), (as_before, None)):
             with tolerated():
                 answers += [gives(self.model, inputs, is_old, parent.form.fingerprint)] if inputs else []
         if any(answers):

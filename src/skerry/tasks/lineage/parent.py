@@ -69,9 +69,6 @@ class Parent:
         unused = [f"The model has no use for {', '.join(self._unused)}."] * bool(self._unused)
         return " ".join([f"init_from: {self.name} fits the model in part.", *anew, *unused]) if anew or unused else ""
 
-    def input_scales(self, weight: str) -> tuple[tuple[float, ...], ...]:
-        return self.scales.get(f"{SCALES_PREFIX}{weight.rpartition('.')[0]}:inputs", ())
-
     def records(self, scaling: str) -> bool:
         """Whether its file says what that layer's scales were, if only that they changed nothing."""
         return scaling in self.scales or bool(self.scales and (self.form.scaled is None or scaling in self.form.scaled))

@@ -4,12 +4,11 @@ A flattened window has a new sensor after each step, and readings may come befor
 features is not last among a layer's columns. Those are found by changing the inputs and watching the layer's.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -19,8 +18,6 @@ from skerry.tasks.batchnorm import BatchNorm
 from skerry.tasks.lineage.fingerprint import Inputs, Shape, noise
 from skerry.tasks.scaling.scaler import channel_axis
 from skerry.tasks.tracing.passes import floats_in
-
-MOST_NEW = 64  # sensors that are tried along an axis, where no names say how many are new
 
 
 def row_shape(names: Names) -> Shape:
@@ -56,63 +53,34 @@ def placed_by_names(old: Tensor, names: Names, rows: Tensor, ours: Names) -> Ten
     return rows
 
 
-def old_if_last(shape: Shape) -> Iterator[tuple[int, Tensor]]:
-    """Each way in which new sensors could have been put last, with its axis."""
-    for axis, size in enumerate(shape):
-        for count in range(1, min(size, MOST_NEW + 1)):
-            (is_old := torch.ones(shape, dtype=torch.bool)).narrow(axis, size - count, count).fill_(False)
-            yield axis, is_old
+def added_places(model: nn.Module, growth: Mapping[str, Shape], inputs: Inputs, is_old: Tensor) -> dict[str, Added]:
+    """For the tensors that have grown by just as many places as read only the new values of the first input."""
+    given, tensors, found = inputs.tensors[0], model.state_dict(), dict[str, Added]()
+    moves = torch.from_numpy(noise("moved", given.shape)).to(given)
+    usual, old_moved, new_moved = (
+        _columns(model, growth, inputs.with_tensor(0, each))
+        for each in (given, moves.where(is_old, given), given.where(is_old, moves))
+    )
+    for name, columns in usual.items():
+        is_new = (new_moved[name] != columns).any(0) & (old_moved[name] == columns).all(0)
+        places = tuple(is_new.nonzero()[:, 0].tolist())
+        for axis, sizes in enumerate(zip(tensors[name].shape, growth[name], strict=True)):
+            found |= {name: Added(axis, places)} if places and sizes == (len(is_new), len(places)) else {}
+    return found
 
 
-class Readers:
-    """`growth` has the tensors that have grown, and by how much along each axis."""
+def _columns(model: nn.Module, tensors: Iterable[str], inputs: Inputs) -> dict[str, Tensor]:
+    """The rows and columns of what each tensor's layer is first called with."""
+    seen: dict[str, Tensor] = {}
 
-    def __init__(self, model: nn.Module, growth: Mapping[str, Shape], inputs: Inputs) -> None:
-        self._model, self._growth, self._inputs = model, growth, inputs
-        self._shapes = {name: each.shape for name, each in model.state_dict().items() if name in growth}
-        self._usual = self._seen(inputs)
+    def note(name: str, module: nn.Module, args: Any, kwargs: Any) -> None:
+        if name not in seen and (given := [each for each in floats_in((args, kwargs)) if each.ndim > 1]):
+            columns = given[0].movedim(1 if isinstance(module, BatchNorm) else channel_axis(module), -1)
+            seen[name] = columns.flatten(0, -2).nan_to_num()
 
-    def added(self, number: int, is_old: Tensor) -> dict[str, Added]:
-        """For the tensors that have grown by just as many places as read only the new values of that input."""
-        reads_old, reads_new, found = self.changed(number, is_old), self.changed(number, ~is_old), dict[str, Added]()
-        for name in self._usual:
-            places = tuple((reads_new[name] & ~reads_old[name]).nonzero()[:, 0].tolist())
-            for axis, sizes in enumerate(zip(self._shapes[name], self._growth[name], strict=True)):
-                found |= {name: Added(axis, places)} if places and sizes == (len(reads_new[name]), len(places)) else {}
-        return found
-
-    def changed(self, number: int, is_moved: Tensor) -> dict[str, Tensor]:
-        """For each tensor, the columns of its layer's input that follow these values."""
-        given = self._inputs.tensors[number]
-        moved = torch.where(is_moved, torch.from_numpy(noise("moved", given.shape)).to(given), given)
-        seen = self._seen(self._inputs.with_tensor(number, moved))
-        return {name: (seen[name] != usual).any(0) for name, usual in self._usual.items()}
-
-    def are_sensors(self, number: int, axis: int, name: str, added: Added, scales: Sequence[Sequence[float]]) -> bool:
-        """Whether the parent's `scales` are alike for all columns that read one place along this axis of a row."""
-        shape = self._inputs.tensors[number].shape[1:]
-        for place in range(min(shape[axis], MOST_NEW)):
-            (is_moved := torch.zeros(shape, dtype=torch.bool)).select(axis, place).fill_(True)
-            if (columns := np.delete(self.changed(number, is_moved)[name].numpy(), added.places)).sum() > 1:
-                if np.shape(scales) != (2, len(columns)):
-                    return False
-                means, spreads = np.array(scales)[:, columns]
-                if max(np.ptp(means), np.ptp(spreads)) > spreads.min():
-                    return False
-        return True
-
-    def _seen(self, inputs: Inputs) -> dict[str, Tensor]:
-        """The rows and columns of what each tensor's layer is first called with."""
-        seen: dict[str, Tensor] = {}
-
-        def note(name: str, module: nn.Module, args: Any, kwargs: Any) -> None:
-            if name not in seen and (given := [each for each in floats_in((args, kwargs)) if each.ndim > 1]):
-                columns = given[0].movedim(1 if isinstance(module, BatchNorm) else channel_axis(module), -1)
-                seen[name] = columns.flatten(0, -2).nan_to_num()
-
-        with ExitStack() as hooks:
-            for name in self._growth:
-                layer = self._model.get_submodule(name.rpartition(".")[0])
-                hooks.enter_context(layer.register_forward_pre_hook(partial(note, name), with_kwargs=True))
-            inputs.outputs(self._model)
-        return seen
+    with ExitStack() as hooks:
+        for name in tensors:
+            layer = model.get_submodule(name.rpartition(".")[0])
+            hooks.enter_context(layer.register_forward_pre_hook(partial(note, name), with_kwargs=True))
+        inputs.outputs(model)
+    return seen
