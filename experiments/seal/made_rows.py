@@ -2,7 +2,8 @@
 
 python -m experiments.seal.made_rows "task=turbine sites=6 steps=400 budget=10"
 
-Classes 1 and 3 are gone in the second month. Training keeps them, and the passes either do or do not. It needs release 0.13.0.
+Classes 1 and 3 are gone in the second month. Training keeps them, and the passes either do or do not.
+It needs release 0.13.0.
 """
 
 import copy

@@ -186,14 +186,22 @@ def test_a_contract_cannot_retire_what_it_does_not_have(retired):
         skerry.Classes(["ok", "ice"], retired=retired)
 
 
-def test_old_readings_are_placed_by_their_names_and_a_new_sensor_says_nothing_of_their_class(tmp_path):
-    (site := Site(tmp_path, names=Names(("month", "class", "a", "b")))).month(first := rows(1, (0.05, 0.1)))
+def test_old_readings_are_placed_by_their_names_and_a_new_sensor_shows_no_new_fault_in_them(tmp_path):
+    (site := Site(tmp_path, names=Names(("month", "class", "a", "b")))).month(first := rows(1, (0.05, 0)))
     site.state(names=Names(("month", "class", "new", "a", "b")))
     wider, labels = rows(2, (0, 0.1), width=5)
-    wider[:, 2] += 50
+    wider[:, 2] += 50 + 20 * (labels == 2)
     old = (readings := features(site.month((wider, labels))))[readings[:, 0] == 1]
     assert len(old) and distinct(old[:, [0, 1, 3, 4]]) <= distinct(first[0])
-    assert (old[:, 2].mean(), old[:, 2].std()) == (pytest.approx(50, abs=0.1), pytest.approx(1, abs=0.1))
+    assert 45 < old[:, 2].min() < 49 and 51 < old[:, 2].max() < 55
+
+
+def test_a_new_sensor_explains_a_quantity_in_old_rows_as_it_does_in_new_ones(tmp_path):
+    old, new = (torch.randn(4000, 3) for _ in range(2))
+    (site := Site(tmp_path, skerry.Quantities(), Names(("a", "b")))).month((old[:, :2], old.sum(1)))
+    site.state(skerry.Quantities(), Names(("a", "b", "new")))
+    x, y = take((now := site.month((new, new.sum(1)))).data, torch.arange(4000, row_count(now.data)))
+    assert (x.sum(1) - y).square().mean() < 0.05  # 2 with the readings of random rows
 
 
 @pytest.mark.parametrize(

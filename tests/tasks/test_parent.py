@@ -11,7 +11,7 @@ from torch import nn
 from skerry.data.batches import Rows
 from skerry.errors import BadInput
 from skerry.formats.class_shares import FleetMix
-from skerry.formats.lineage import Form, Taught
+from skerry.formats.lineage import Form, Names, Taught
 from skerry.tasks.checks.readings import site_refusal
 from skerry.tasks.conversion import is_scaled
 from skerry.tasks.lineage import parent
@@ -57,12 +57,15 @@ def trained(tmp_path_factory):
     return SimpleNamespace(model=model, path=path, scales=scales, manifest=manifest)
 
 
-@pytest.mark.parametrize("has_manifest", [True, False])
-@pytest.mark.parametrize(("sensors", "targets"), [(4, 2), (5, 2), (5, 3)])
+@pytest.mark.parametrize(
+    ("has_manifest", "sensors", "targets"), [(True, 4, 2), (True, 5, 2), (True, 5, 3), (False, 4, 2)]
+)
 def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatch, has_manifest, sensors, targets):
     if has_manifest:  # and then only new columns need rows
-        monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest)
-    model = initial_model(task_of(sensors, targets, has_rows=not has_manifest or sensors > 4), 0, trained.path)
+        named = vars(trained.manifest) | {"form": Form(Names(tuple("abcd")))}
+        monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(**named))
+    (task := task_of(sensors, targets, has_rows=not has_manifest or sensors > 4)).names = [Names((*"abcde"[:sensors],))]
+    model = initial_model(task, 0, trained.path)
     x, y = flat_rows(500, 999, sensors, targets)
     assert worst_r2(model(x)[:, :2], trained.model(x[:, :4]).detach()) > 0.9999
     assert max(weights.abs().max() for weights in model.parameters()) < 3

@@ -50,6 +50,7 @@ ROOM = {
 LEAST_DRAWS, MOST_DRAWS = 1 / 7, 1.0  # of kept rows for each of this month's, before scarce classes are topped up
 LIFT = 0.5  # on top of the share of a class that has no new rows, since rows that the model knows push it less
 FILES_KEPT, FORMAT = 3, 1
+DONORS = 8192  # of this month's rows, which may give old ones the readings of a new sensor
 READ_ROWS, READING_S = 256, 10.0  # at a time, and the time after which the rows that were read must do
 
 
@@ -113,8 +114,8 @@ class Keeping:
             except (zipfile.BadZipFile, UnpicklingError, RuntimeError):
                 problems.append(f"the rows that it kept in {path.name} are damaged")
                 continue
-            old = Kept(**stored["rows"])
-            if columns := _fitted(old.columns, new.columns, stored, task, self._names(task)):
+            old, before = Kept(**stored["rows"]), msgspec.convert(stored["names"], Names)
+            if stored["predicts"] == task.kind and (columns := _fitted(old, before, new, self._names(task), task.kind)):
                 return old._replace(columns=columns, ages=old.ages + 1), path
             problems.append(
                 f"the rows that it kept in {path.name} have another form than this month's, so the model may forget "
@@ -227,21 +228,40 @@ def _ranks(keys: Tensor) -> Tensor:
     return torch.empty_like(order).scatter_(0, order, torch.arange(len(keys)) - torch.searchsorted(ordered, ordered))
 
 
-def _fitted(old: Columns, new: Columns, stored: Any, task: Task, names: Names) -> Columns | None:
-    """In this month's form. New sensors get the readings of random rows of this month, and new flags are down."""
-    before = msgspec.convert(stored["names"], Names)
-    if old.keys() != new.keys() or stored["predicts"] != task.kind or not mean_the_same(before, names):
+def _fitted(old: Kept, before: Names, new: Kept, names: Names, kind: str | None) -> Columns | None:
+    """Old rows in this month's form. New flags are down, and new sensors read as in the most similar new row."""
+    if old.columns.keys() != new.columns.keys() or not mean_the_same(before, names):
         return None
-    old = {name: old[name] for name in new}
-    features, donors, labels, like = old.get("/0"), new.get("/0"), old.get("/1"), new.get("/1")
-    if isinstance(features, Tensor) and isinstance(donors, Tensor):
-        drawn = donors[torch.randint(len(donors), (len(features),))]
-        old["/0"] = placed_by_names(features, before, drawn, names)
-    if task.kind == "flags" and len(new) == 2 and isinstance(labels, Tensor) and isinstance(like, Tensor):
-        added = like[0].numel() - labels[0].numel() if labels.ndim <= like.ndim == 2 else 0
-        old["/1"] = functional.pad(labels.reshape(len(labels), -1), (0, added)) if added > 0 else labels
-    pairs = ((old[name], each) for name, each in new.items() if isinstance(each, Tensor))
-    return old if all(isinstance(x, Tensor) and x.shape[1:] == y.shape[1:] for x, y in pairs) else None
+    found = {name: old.columns[name] for name in new.columns}
+    if len(found) == 2 and all(isinstance(each, Tensor) for each in (*found.values(), *new.columns.values())):
+        (first, second), (features, labels), like = found, _pair(old), _pair(new)
+        if kind == "flags" and labels.ndim <= like[1].ndim == 2 and (added := like[1].shape[1] - labels[0].numel()) > 0:
+            found[second] = functional.pad(labels.reshape(len(labels), -1), (0, added))
+        found[first] = placed = placed_by_names(features, before, names)
+        if placed is not features and placed.shape[1:] == like[0].shape[1:]:
+            is_new, targets = placed.isnan().all(0), kind == "quantities" and labels.shape[1:] == like[1].shape[1:]
+            donors = new.some((new.uses == TRAINS).nonzero()[:DONORS, 0])
+            parts = [(placed[:, ~is_new], _pair(donors)[0][:, ~is_new]), *[(labels, _pair(donors)[1])] * targets]
+            placed[:, is_new] = _pair(donors)[0][_nearest(old.groups, donors, parts)][:, is_new].to(placed)
+    pairs = ((found[name], each) for name, each in new.columns.items() if isinstance(each, Tensor))
+    return found if all(isinstance(x, Tensor) and x.shape[1:] == y.shape[1:] for x, y in pairs) else None
+
+
+def _pair(rows: Kept) -> list[Tensor]:
+    return [torch.as_tensor(each) for each in rows.columns.values()]
+
+
+def _nearest(groups: Tensor, donors: Kept, parts: list[tuple[Tensor, Tensor]]) -> Tensor:
+    """A donor for each row, from its own group or else from the largest. Each part has the rows' values, and theirs."""
+    points = []
+    for ours, theirs in parts:
+        both = torch.cat([ours, theirs]).reshape(len(ours) + len(theirs), -1).float().nan_to_num(0, 0, 0)
+        points.append((both - both.mean(0)) / (both.std(0) + 1e-30) / both.shape[1] ** 0.5)
+    ours, theirs = torch.split(torch.cat(points, 1), [len(groups), len(donors.groups)])
+    groups = groups.where(torch.isin(groups, donors.groups), donors.groups[donors.shares.argmax()])
+    chunks = zip(torch.split(ours, READ_ROWS), torch.split(groups, READ_ROWS), strict=True)
+    distances = (torch.cdist(x, theirs).where(own[:, None] == donors.groups, math.inf) for x, own in chunks)
+    return torch.cat([each.argmin(1) for each in distances])
 
 
 def _that_are_gone(old: Kept, data: Data, read: Tensor, task: Task) -> Kept:

@@ -41,16 +41,17 @@ def mean_the_same(old: Names, ours: Names) -> bool:
     return (before <= now or now <= before) and all(theirs == own for theirs, own in outputs)
 
 
-def placed_by_names(old: Tensor, names: Names, rows: Tensor, ours: Names) -> Tensor:
-    """`rows` with the values of `old` wherever that has the same feature and step. `old` if either was reshaped."""
-    if (old.shape[1:], rows.shape[1:]) != (row_shape(names), row_shape(ours)):
+def placed_by_names(old: Tensor, names: Names, ours: Names) -> Tensor:
+    """Old rows with our features and steps, and NaN for the new ones. `old` itself if it is not as `names` say."""
+    is_same = (names.features, names.window) == (ours.features, ours.window)
+    if is_same or not ours.features or old.shape[1:] != row_shape(names):
         return old
     before, steps = [*map(column_key, names.features)], min(names.window or 1, ours.window or 1)
-    ours_by_step, old_by_step = (each.view(len(each), -1, each.shape[-1]) for each in (rows, old))
+    rows = torch.full((len(old), ours.window or 1, len(ours.features)), torch.nan)
     for place, key in enumerate(map(column_key, ours.features)):
         if key in before:
-            ours_by_step[:, -steps:, place] = old_by_step[:, -steps:, before.index(key)]
-    return rows
+            rows[:, -steps:, place] = old.view(len(old), -1, len(before))[:, -steps:, before.index(key)]
+    return rows.view(len(old), *row_shape(ours))
 
 
 def added_places(model: nn.Module, growth: Mapping[str, Shape], inputs: Inputs, is_old: Tensor) -> dict[str, Added]:
