@@ -1,7 +1,7 @@
 # Shifts: a few cells rotate at a time
 
 **Decision:** from eight cells on, the cells of whole passes work in shifts. `merge/visits/shifts.py` has the order, for real nodes and for both simulators. `split.shift_cells=0` turns it off in the learning simulator.
-In a twin at 0.6M parameters shifts gain 0.2 to 0.8 points. [The study of size](size.md) has what was measured on the shipped code. Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
+On the shipped code they gain up to 0.4 points at 1M parameters. Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
 
 ## The problem
 
@@ -59,11 +59,24 @@ The baton carries a `Rota`: the cells of this lap, and the visits that each cell
 - **A dark cell keeps its visits.** So does one without trainers or bytes. A resting cell takes its place within a lap, and each new shift calls it again. While fewer than eight cells or no majority can work, laps are wide and the round waits.
 - **Forgetting** compares the cells that join with those that have just left, so what the model learns meanwhile does not count. The same rows at a shift's first and last visit read 1.59 on `gearbox`, which was a false alarm.
   A fleet without a positive withheld loss cannot measure it, and takes no shifts. With only two shifts, the comparison is between different cells, so unlike cells can end the rounds early.
+- **A cell with classes of its own rules shifts out.** The passes wait for such sites when they are absent, and one rare class hardly moves a mean loss. This is a precaution, and was not measured.
 - **All cells rotate from 85% of the progress at the latest,** even inside a round, so every cell counts among those that finished.
 - **A rest is no absence.** A member forgives a high loss after an absence. Had it done so after every rest, a rate that is too high would never have been noticed.
 - **Resting cells wait for their turn** before they look for a dropped baton, since each look dials every cell. One member of each still looks after 1.25 wide laps, or a power cut at the end of a shift would cost a whole round's time.
 
 A run with a parent has no shifts, since nobody has measured what it would forget.
+
+## On the shipped code
+
+These are single runs of the learning simulator at 600 sites, on 5 models and with 5% dead, with `split.shift_cells=0,4`. Nothing was tuned on their seeds.
+
+| | Without shifts | With | Forgetting |
+| --- | --- | --- | --- |
+| `gearbox`, seed 701 | 98.46 | **98.86** | 1.25 |
+| `wakes`, seed 701 | 96.85 | **97.10** | 1.07 |
+| `narrow_gearbox`, seed 701 | 98.19 | 98.23 | **2.55,** which ended the rounds |
+| `gearbox` from its initial weights, seed 811, with 128 rows a visit | 98.17 | **98.54** | 1.20 |
+| The same with 64 rows | 96.89 | **97.28** | 1.15 |
 
 ## What it costs
 

@@ -41,7 +41,10 @@ class Spending(_Run):
         self._plan, self._cells, self._deaths, self._spared = plan.align.visits, plan.cells, {}, {}
         costs = Costs.of(plan.sites, plan.cells, ROUND_TRIP_S, OVERHEAD_BYTES)
         self._ledger = Ledger(costs, plan.align.allowance_bytes - self._plan.closing_bytes)
-        self._outage = SimpleNamespace(away=lambda _: (), stakes=SimpleNamespace(untaught=lambda _: 0, may_miss=0.1))
+        self._outage = SimpleNamespace(
+            away=lambda _: (),
+            stakes=SimpleNamespace(untaught=lambda _: 0, may_miss=0.1, has_own_classes=lambda _: False),
+        )
         self._readings = dict.fromkeys(range(len(plan.sites)), Reading(1000, withheld=Loss(1, 1), average=Loss(2, 1)))
         shapes = (
             each for tensor in plan.layout.own_tensors for each in block_shapes(tensor.shape, self._plan.settings)

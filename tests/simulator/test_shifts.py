@@ -4,11 +4,14 @@ from collections import Counter
 from dataclasses import replace
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
 from simulator import visit_faults
 from simulator.plans import HOUR_S, planned_passes
+from simulator.stand_ins import StandInLearner
 from simulator.visit_checks import mean_steps, sealed_states
+from skerry.formats.class_shares import encode_shares
 from skerry.formats.visits import cell_of
 from tests.simulator.telling import DAY_S, run_to, story
 
@@ -43,6 +46,16 @@ def test_in_calm_weather_cells_take_shifts_and_nobody_takes_a_rest_for_a_fault()
         assert sorted(order(fleet)[-CELLS:]) == [*range(CELLS)]
         assert max(counts := Counter(order(fleet)).values()) - min(counts) <= 1
         assert not any(map(fleet.events, ["visit_skipped", "visit_revived", "passes_held"]))
+
+
+def test_no_cell_rests_if_one_site_has_a_class_of_its_own(monkeypatch):
+    def trained(learner, steps, original=StandInLearner._trained):
+        return replace(original(learner, steps), classes=encode_shares(np.eye(2)[int(learner._site == 3)]))
+
+    monkeypatch.setattr(StandInLearner, "_trained", trained)
+    with shifting() as (fleet, _):
+        until_visits(fleet, 4 * CELLS)
+        assert order(fleet) == [*range(CELLS)] * 4
 
 
 def test_a_cell_that_is_cut_off_in_its_shift_loses_no_visits():

@@ -104,7 +104,6 @@ def test_an_unsound_gradient_is_not_sent(value):
 @pytest.mark.parametrize("block", [BLOCK, TABLE])
 def test_messages_keep_within_a_limit(block):
     assert 500 < len(write(block, noise(1), most_bytes=1300)) <= 1300
-    assert 500 < len(View.first(block).change_to(noise(5), CODING, most_bytes=1300)) <= 1300
     assert write(block, noise(1), most_bytes=20) == b""
 
 

@@ -22,9 +22,9 @@ class Stepped(NamedTuple):
     damaged: list[int]  # members whose messages were refused
 
 
-def change_for(view: View, state: State, most_bytes: int | None = None, coarseness: float = 1.0) -> bytes:
+def change_for(view: View, state: State, coarseness: float = 1.0) -> bytes:
     """It takes the view most of the way to the state's weights."""
-    return view.change_to(state.weights, state.settings.coding, most_bytes, state.rule.steep, coarseness)
+    return view.change_to(state.weights, state.settings.coding, state.rule.steep, coarseness)
 
 
 def step(state: State, messages: Mapping[int, bytes], steering: Steering) -> Stepped:

@@ -22,7 +22,6 @@ from skerry.whole.wire import Damaged, Integers
 WHOLE_SCALE, FROM_BASE = 4096, -1
 FINER_RUNGS = 2 * wire.LADDER  # the lattice, against a change's spacing
 RANGE_RUNGS = 22 * wire.LADDER  # a row's largest distance from the base, against its lattice
-COARSER, MOST_COARSER = 1.15, 64.0  # of a change that was too long
 ARRAYS = 3  # that a view is copied as
 
 
@@ -45,34 +44,24 @@ class View:
         return self.block.freed(self.block.base + moved)
 
     def change_to(
-        self,
-        weights: Values,
-        settings: CodingSettings,
-        most_bytes: int | None = None,
-        steep: Values | None = None,
-        coarser: float = 1.0,
+        self, weights: Values, settings: CodingSettings, steep: Values | None = None, coarser: float = 1.0
     ) -> bytes:
-        """No bytes if there is no change, or if nothing of it fits. Rounding spares the directions of `steep`."""
+        """No bytes if there is no change. Rounding spares the directions of `steep`."""
         block, scale = self.block, WHOLE_SCALE
         if block.kind == "matrix" and (energy := float(np.vdot(self.weights, self.weights))):
             scale += round(WHOLE_SCALE * min(1, max(-1, float(np.vdot(weights - self.weights, self.weights)) / energy)))
         behind = weights - self._scaled(scale)
         if 2 * spread(weights - block.base) < spread(behind):
             scale, behind = FROM_BASE, weights - block.base
-        while coarser <= MOST_COARSER:
-            grid = coarser * settings.down_grid / block.fineness
-            if steep is not None and settings.shaping and spread(steep):
-                shape = partial(shaped, steep=steep, ridge=settings.shaping, dead_zone=settings.dead_zone)
-                rounded = Rounded.on(behind, int(wire.rung_of(grid * spread(behind))), shape)
-            else:
-                rounded = Rounded.of(behind, grid, by_row=block.is_packed, dead_zone=settings.dead_zone)
-            if not rounded.live.any() and scale != FROM_BASE:
-                break
-            message = wire.pack(self._label, np.array([scale - WHOLE_SCALE]), *rounded.arrays)
-            if most_bytes is None or len(message) <= most_bytes:
-                return message
-            coarser *= COARSER
-        return b""
+        grid = coarser * settings.down_grid / block.fineness
+        if steep is not None and settings.shaping and spread(steep):
+            shape = partial(shaped, steep=steep, ridge=settings.shaping, dead_zone=settings.dead_zone)
+            rounded = Rounded.on(behind, int(wire.rung_of(grid * spread(behind))), shape)
+        else:
+            rounded = Rounded.of(behind, grid, by_row=block.is_packed, dead_zone=settings.dead_zone)
+        if not rounded.live.any() and scale != FROM_BASE:
+            return b""
+        return wire.pack(self._label, np.array([scale - WHOLE_SCALE]), *rounded.arrays)
 
     def changed(self, message: bytes) -> Self:
         """Raises `Damaged` also for a change to another view, as after one that was missed."""

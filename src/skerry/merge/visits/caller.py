@@ -199,7 +199,8 @@ async def _roster(
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
     lap = shifts.longest_lap(plan, course)
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share, lap)
-    after = shifts.taken(after, cell, setting.desk.told(steering).cell_loss)
+    has_own_classes = setting.holding.stakes.has_own_classes(context.members)
+    after = shifts.taken(after, cell, setting.desk.told(steering).cell_loss, has_own_classes=has_own_classes)
     richest = sorted(carriers, key=lambda site: -carriers[site].spare_bytes)
     lineages = ({site: carriers[site].lineages[part] for site in richest} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))

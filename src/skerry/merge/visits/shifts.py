@@ -46,9 +46,13 @@ def following(plan: VisitPlan, baton: Baton) -> Baton:
     return replace(baton, number=(laps + 1) * cells + min(rota.lap, default=0) + 1, course=replace(course, rota=rota))
 
 
-def taken(course: Course, cell: int, loss: float | None) -> Course:
-    """The cell makes a visit. `loss` is its withheld one at the visit before."""
+def taken(course: Course, cell: int, loss: float | None, *, has_own_classes: bool = False) -> Course:
+    """The cell makes a visit. `loss` is its withheld one at the visit before.
+
+    A cell with classes of its own must never rest, and no mean loss would show that a rare one is forgotten.
+    """
     rota = course.rota if loss is None else replace(course.rota, has_losses=loss > 0)
+    rota = replace(rota, is_over=rota.is_over or has_own_classes)
     if cell not in rota.lap or not rota.owed[cell]:
         return replace(course, rota=rota)
     rota = replace(rota, owed=(*rota.owed[:cell], rota.owed[cell] - 1, *rota.owed[cell + 1 :]))

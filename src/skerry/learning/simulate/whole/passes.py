@@ -137,7 +137,8 @@ class _Run:
         after, readings = rules.begun(plan, before, cell), {site: self._readings[site] for site in senders}
         share, lap = after.progress - before.progress, shifts.longest_lap(plan, before)
         self.steering = steer(plan.settings, self.steering, readings, before.progress, share, lap)
-        after = shifts.taken(after, cell, self.steering.cell_loss)
+        has_own_classes = self._outage.stakes.has_own_classes(self._cells[cell])
+        after = shifts.taken(after, cell, self.steering.cell_loss, has_own_classes=has_own_classes)
         for site in senders:
             records[site].add(self.steering.left_out.get(site))
         self._pass(cell, senders, lots)
