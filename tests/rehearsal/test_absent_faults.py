@@ -10,7 +10,7 @@ import torch
 from safetensors.torch import load_file, save_file
 
 from skerry.verify.verify import verify
-from tests.rehearsal.rehearsals import Rehearsal, failed
+from tests.rehearsal.rehearsals import Rehearsal, failed, skerry
 
 TASK = """
 import torch
@@ -117,3 +117,5 @@ def test_verify_fails_if_no_site_has_kept_the_fault(tmp_path, first):
     run = month(tmp_path / "second", 1, parent=tmp_path / "bare")
     [check] = [each for each in verify(run.out).use if each.status == "failed"]
     assert "no site had a row to check class 1 by" in check.detail and "retired=[1]" in check.detail
+    said = skerry("verify", run.out)
+    assert said.returncode == 1 and "beside the classes that it should know" in said.stdout, said.stderr

@@ -21,6 +21,8 @@ _RIVALS = {
     "judged": "the aligned model",
     "constant": "a constant prediction",
     "parent": "the model that it started from",
+    "classes": "the classes that it should know",
+    "heard": "the sites that it should serve",
     "constraints": "its constraints",
     "weights": "a model of sound weights",
 }

@@ -28,14 +28,8 @@ class MovedCodes(TorchFunctionMode):
     def __init__(self, move: Callable[[Place, Tensor], Tensor], places: set[Place]) -> None:
         self._move, self.places, self._counts = move, places, Counter[str]()
 
-    def run(self, model: Callable[[], Any]) -> Any:
-        """Its functions are hidden from whatever else watches them."""
-        with torch._C._EnableTorchFunction(), self:
-            return model()
-
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        with torch._C.DisableTorchFunction():
-            return self._call(func, getattr(func, "__name__", ""), args, kwargs or {})
+        return self._call(func, getattr(func, "__name__", ""), args, kwargs or {})
 
     def _call(self, func: Any, name: str, args: Any, kwargs: Any) -> Any:
         if (name in _JOINS or name in _LAYERS) and (floats := [*filter(torch.is_floating_point, _tensors(args))]):

@@ -4,6 +4,7 @@ The site's model never meets a made row, so its buffers, its hooks and whatever 
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -32,17 +33,13 @@ class Inputs:
         return Inputs(with_leaves(self.call, parts), len(rows), {key: each[rows] for key, each in self.moves.items()})
 
     def __add__(self, other: "Inputs") -> "Inputs":
-        """Rows of one `shape`. Those of `other` are not moved."""
+        """Rows of one shape. Those of `other` are not moved."""
         pairs = zip(leaves(self.call), leaves(other.call), strict=True)
         parts = (torch.cat(pair) if self._has_rows(pair[0]) else pair[0] for pair in pairs)
         moves = {
             key: torch.cat([each, each.new_zeros(other.count, *each.shape[1:])]) for key, each in self.moves.items()
         }
         return Inputs(with_leaves(self.call, parts), self.count + other.count, moves)
-
-    @property
-    def shape(self) -> list[object]:
-        return [each.shape[1:] if self._has_rows(each) else None for each in leaves(self.call)]
 
     def _has_rows(self, leaf: object) -> bool:
         return isinstance(leaf, Tensor) and leaf.shape[:1] == (self.count,)
@@ -82,14 +79,16 @@ class Twin:
         for some in (rows, rows[torch.arange(rows.count - 1)]):
             self._seen = seen = Moves()
             args, kwargs = self._moved(some)
-            (codes := FoundCodes(self._add_move, (args, kwargs))).run(partial(self._parent, *args, **kwargs))
+            with (codes := FoundCodes(self._add_move, (args, kwargs))):
+                self._parent(*args, **kwargs)
             found.append({key: values for key, values in seen.items() if values.shape[:1] == (some.count,)})
         self._seen, self._codes = None, self._codes | codes.places
         return {key: values for key, values in found[0].items() if key in found[1]}
 
     def _run(self, model: Callable[[], Any]) -> Any:
         places = self._codes & self._rows.moves.keys()
-        return MovedCodes(self._add_move, places).run(model) if places else model()
+        with MovedCodes(self._add_move, places) if places else nullcontext():
+            return model()
 
     def _moved(self, rows: Inputs) -> Any:
         self._rows = rows
