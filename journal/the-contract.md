@@ -59,10 +59,5 @@ Recognising the root is still a guess, which stated ranges will remove.
 ## What is left
 
 The change did not make the source smaller. The watching that went was replaced by the contract, its defaults, and about
-500 lines of checks that word the refusals. The large deletions depend on steps that were not taken:
-
-- `tasks/scaling/targets.py` still watches a regression's loss, to find the targets of its last layer. It no longer
-  watches a classifier's, where it took a margin on the logits for a target. Stated ranges will remove it.
-- `tasks/own_losses.py`, `trainer/proof.py` and `tasks/data_check.py` still take a batch's last tensor for its targets
-  when they try the scales.
-- A stated `Quantities()` whose loss converts the targets gets only a warning.
+500 lines of checks that word the refusals. The watching of a regression's loss went later, with
+[frozen ranges](frozen-ranges.md).

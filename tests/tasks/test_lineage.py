@@ -12,7 +12,7 @@ import skerry
 from skerry.errors import BadInput
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Manifest
-from skerry.tasks.conversion import convert
+from skerry.tasks.conversion import convert, scalers_of
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import (
     _described,
@@ -106,6 +106,21 @@ def months(tmp_path):
 @pytest.mark.parametrize("kind", MODELS)
 def test_a_new_sensor_leaves_the_parents_outputs_as_they_were(months, kind, features):
     assert months.is_alike(months.task(lambda: MODELS[kind](3)), months.task(lambda: MODELS[kind](4), features))
+
+
+@pytest.mark.parametrize("features", [LAST, MIDDLE])
+def test_a_new_sensor_takes_its_stated_range(months, features):
+    def task(names):
+        ranges = [(MEANS[name] - 2, MEANS[name] + 2) for name in names]
+        return months.task(lambda: skerry.Standardized(flat(len(names)), ranges, [(53, 57)]), names)
+
+    april = task(features)
+    assert months.is_alike(task(OLD), april)
+    child, rows = months.run(task(OLD), april).child, april.site_data(SITE).take(torch.arange(500))[0]
+    assert child.inputs(rows).std((0, 1)).tolist() == pytest.approx([1] * 4, abs=0.1)
+    assert child.inputs(rows).mean((0, 1)).abs().max() < 0.2 and scalers_of(child)[0].values[0].tolist() == [
+        MEANS[x] for x in features
+    ]
 
 
 @pytest.mark.parametrize("kind", MODELS)

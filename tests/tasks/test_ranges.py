@@ -198,7 +198,8 @@ def test_a_sensor_that_read_nothing_last_month_gets_its_scale_when_it_comes_aliv
     blank = dict.fromkeys(["parent", "bits"]) | dict.fromkeys(["plan", "initial_digest", "model_digest"], "")
     manifest = Manifest(run="may", contributors=(), excluded=(), scales=scales, **blank)
     monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest)
-    assert worst_r2(shipped(*planned(path))) > 0.97
+    task, june = planned(path)
+    assert "new scale" in layout_of(june).inheritance.unlike and worst_r2(shipped(task, june)) > 0.97
 
 
 def spiked(seed):
@@ -381,3 +382,23 @@ def test_float64_readings_that_vary_in_their_ninth_digit_are_refused_by_name(par
 def test_such_readings_are_taken_if_the_model_subtracts_their_offset():
     subtracting = lambda: Net(lambda m, x: m.rest(x - 1e9), rest=small()).double()  # noqa: E731
     assert scalers_of(planned(build_model=subtracting, site_data=lambda _: fine_rows(1e9))[1])[0].values[1].max() < 11
+
+
+def flat(signals, ranges):
+    """The last readings of that many signals, and the first signal's next one."""
+    return {
+        "build_model": lambda: skerry.Standardized(
+            nn.Sequential(L(signals, 8), nn.ReLU(), L(8, 1)), ranges, RANGES[:1]
+        ),
+        "site_data": lambda site: (rows(0)[0][:, -1, :signals], rows(0)[1][:, 0, :1]),
+    }
+
+
+def test_new_ranges_do_not_hide_readings_that_the_parent_would_misread(tmp_path):
+    _, may = planned(**flat(2, RANGES[:2]))
+    restore(may)
+    save_file(may.state_dict(), path := tmp_path / "may.safetensors")
+    in_watts = flat(2, [RANGES[0], (1.1e6, 1.7e6)])
+    in_watts["site_data"] = lambda site: (rows(0)[0][:, -1, :2] * torch.tensor([1, 1000]), rows(0)[1][:, 0, :1])
+    with pytest.raises(BadInput, match="the parent would misread it"):
+        planned(path, **in_watts)

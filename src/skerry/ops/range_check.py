@@ -39,7 +39,10 @@ def _advice(plan: Plan, found: dict[int, SiteRanges], refused: list[int]) -> str
     if far:
         advice.append(f"Check the units at {names(far)}, whose readings are far from the other sites'")
     if plan.parent:
-        advice.append("A run from a parent needs the units that the parent knew")
+        advice.append(
+            "A run from a parent needs the units that the parent knew. A new sensor needs stated ranges, or rows that "
+            "`plan` can read"
+        )
     if {*refused} - {*far}:
         is_wrapped = any(scaling.modules == ("features",) for scaling in plan.layout.scalings)
         line = line_for(ranges, has_plain_parent=bool(plan.parent) and not is_wrapped)

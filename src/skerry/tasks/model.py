@@ -36,7 +36,7 @@ from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
-from skerry.tasks.planned_scales import Sample, frozen, measured, samples, stated
+from skerry.tasks.planned_scales import Sample, frozen, has_new_scale, measured, samples, stated
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.ranges.slopes import slopes_of
 from skerry.tasks.scaling.scaler import OutputScaler
@@ -131,6 +131,9 @@ def _with_scales(
         frozen(x, given, found, parent.news_in(layout, x) if parent else (), is_unlike) for x in layout.scalings
     )
     layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
+    if parent and not is_unlike and any(has_new_scale(x, parent.news_in(layout, x)) for x in layout.scalings):
+        unlike = "a column that the parent knew only as a constant has a new scale"
+        layout = replace(layout, inherited=replace(layout.inheritance, unlike=unlike))
     return layout, sample
 
 
@@ -138,6 +141,9 @@ def _state_in(layout: Layout, unconverted: nn.Module, parent: Parent | None) -> 
     """New weights count as standardised already, so the planned scales take effect without changing any."""
     given = {each.name: each.given for each in layout.scalings if each.given}
     state = parent.state(layout) if parent else unfold(layout, state_of(unconverted), given)
+    for scaling in layout.scalings if parent and isinstance(unconverted, Standardized) else ():
+        news = [*parent.news_in(layout, scaling)] if parent else []  # whose ranges are in the scales, and not in these
+        state[scaling.weights[0][0]][news], state[scaling.weights[0][1] or ""][news] = 1, 0
     return {**state, **{each.name: np.array(each.planned, np.float32) for each in layout.scalings if each.planned}}
 
 

@@ -61,8 +61,9 @@ def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scal
 def _pooled(model: nn.Module, found: Sequence[Met]) -> dict[str, Any]:
     pooled = {}
     for scaler in scalers_of(model):
-        is_stated = isinstance(scaler.layer, Units) and scaler.layer.is_stated
-        if not is_stated and (rows := [met[scaler] for met in found if scaler in met]):
+        if isinstance(scaler.layer, Units) and scaler.layer.stated:
+            pooled[scaler.scaling.name] = np.array(scaler.layer.stated, np.float32).T
+        elif rows := [met[scaler] for met in found if scaler in met]:
             means, spreads = scales_of(np.concatenate(rows), leaves_out_far=not scaler.scaling.outputs)
             if scaler.scaling.outputs and not scaler.scaling.shifts:
                 means, spreads = 0 * means + 0.0, np.hypot(means, spreads)
@@ -77,9 +78,16 @@ def stated(model: nn.Module, layout: Layout) -> Scales:
         if isinstance(units := model.get_submodule(scaling.modules[0]), Units):
             gains, offsets = units.weight[:, 0].double(), units.bias.double()
             scales = torch.stack([offsets, gains] if scaling.outputs else [-offsets / gains + 0.0, 1 / gains]).float()
-            if units.is_stated or not is_identity(scales.numpy()):
+            if units.stated or not is_identity(scales.numpy()):
                 found[scaling.name] = tuple(map(tuple, scales.tolist()))
     return found
+
+
+def has_new_scale(scaling: Scaling, new: Sequence[int]) -> bool:
+    """Whether a column that its given weights read will train on another scale."""
+    if not (scaling.given and scaling.planned):
+        return False
+    return bool(np.delete(np.array(scaling.planned) != np.array(scaling.given), [*new], 1).any())
 
 
 def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool) -> Scaling:

@@ -32,7 +32,7 @@ from skerry.tasks.ranges.measuring import (
 from skerry.tasks.scaling.far import FAR_SPREADS, Range
 from skerry.tasks.scaling.last_layers import writers
 from skerry.tasks.scaling.scaler import SPIKE_SPREADS, InputScaler, OutputScaler, Scaler, channel_axis
-from skerry.tasks.scaling.standardized import Clamp, Standardized, Units
+from skerry.tasks.scaling.standardized import Clamp, Standardized
 from skerry.tasks.tracing.passes import floats_in, trial_pass
 from skerry.tensors.scales import is_identity
 
@@ -53,8 +53,6 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
         if isinstance(place, Clamp):
             low, high = place.limits.flatten(1).double().cpu().numpy()
             centre, spread, limit = (low + high) / 2, (high - low) / 6, 3.0
-        elif isinstance(place.layer, Units) and place.layer.is_stated and not place.scaling.outputs:
-            continue
         else:
             (centre, spread), limit = place.values.double().numpy(), FAR_SPREADS
         distances, known = np.abs(rows - centre) / spread, np.isfinite(rows).sum(0)
@@ -124,7 +122,7 @@ def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any],
                 "its offset in site_data, the same one at all sites."
             )
     if problem := range_problem(met):
-        if not _has_parent(model) or any(isinstance(place, Clamp) for place in met):
+        if not _has_parent(model) or range_problem({x: rows for x, rows in met.items() if isinstance(x, Clamp)}):
             return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
         return BadInput(
             f"init_from: by the parent's scales, {problem}, so the parent would misread it. Convert it to the unit "

@@ -94,7 +94,8 @@ class Parent:
 
     def news_in(self, layout: Layout, scaling: Scaling) -> tuple[int, ...]:
         """The columns of a scaling that it has no weights for."""
-        grown = self.growth.get(scaling.weights[0][0], (0, 0))[scaling.transposed] * scaling.outputs
+        grown = self.growth.get(scaling.weights[0][0], (0, 0))[scaling.transposed]
+        grown *= scaling.outputs or scaling.groups == scaling.size > 1  # the second has a row for each input
         return new_columns(layout, scaling) or tuple(range(scaling.size - grown, scaling.size))
 
     def state(self, layout: Layout) -> State:

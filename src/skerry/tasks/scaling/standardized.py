@@ -21,13 +21,10 @@ class Units(nn.Module):
 
     def __init__(self, columns: int | Ranges, axis: int, *, are_targets: bool) -> None:
         super().__init__()
-        self.is_stated, pairs = (
-            not isinstance(columns, int),
-            [(1.0, 0.0)] * (columns if isinstance(columns, int) else 0),
-        )
-        for low, high in () if isinstance(columns, int) else _checked(columns, axis):
-            centre, spread = (low + high) / 2, (high - low) / SPREADS
-            pairs.append((spread, centre) if are_targets else (1 / spread, -centre / spread))
+        ranges = [] if isinstance(columns, int) else _checked(columns, axis)
+        self.stated = [((low + high) / 2, (high - low) / SPREADS) for low, high in ranges]  # centres and spreads
+        scales = [(0.0, 1.0)] * columns if isinstance(columns, int) else self.stated
+        pairs = [(spread, centre) if are_targets else (1 / spread, 0 - centre / spread) for centre, spread in scales]
         self.axis, self.shape = axis, (len(pairs), *[1] * (-1 - axis))
         self.register_buffer("weight", torch.tensor([[gain] for gain, _ in pairs]))
         self.register_buffer("bias", torch.tensor([offset for _, offset in pairs]))
