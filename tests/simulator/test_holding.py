@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from simulator.desk import StandInDesk
-from simulator.healing import FAULTS
+from simulator.healing import FAULTS, run_seed
 from simulator.orders import give_order
 from simulator.plans import planned_passes
 from simulator.stand_ins import StandInLearner, weight_of
@@ -266,3 +266,7 @@ def test_the_passes_do_not_wait_for_the_share_that_the_plan_expects_to_be_offlin
         trouble.crash(heaviest(fleet), power_loss=True)
         run_to(fleet, "aligned")
         assert bool(fleet.events("passes_held")) == is_held
+
+
+def test_an_absence_that_spans_two_turns_is_noticed_once():
+    assert not run_seed(45000413)[0].broken

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from simulator import healing, scenario, weather
+from simulator import scenario, weather
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
@@ -86,9 +86,6 @@ def test_three_cells_on_a_small_budget_keep_their_passes_when_a_third_of_the_sit
         assert not fleet.finals[0].manifest.cut_short
 
 
-@known("a turn knows nothing of whom the last one missed")
-def test_an_absence_that_spans_two_turns_is_noticed_once():
-    assert not healing.run_seed(45000413)[0].broken
 
 
 @known("upkeep and repairs come out of aligning's bytes")

@@ -141,7 +141,8 @@ class Log:
         if end.is_roll_call:
             return end.awaited.difference(adders, end.spent)
         count = (LAST_PASSES if end.is_churning else MISSED_PASSES) - 1
-        unheard = self.lit.difference(adders, *end.lately[-count:]) if len(end.lately) >= count else frozenset()
+        watched = self.lit if len(end.lately) >= count else self.lit & end.absent  # gone since before the turn
+        unheard = watched.difference(adders, *end.lately[-count:])
         return unheard.difference(end.spent, end.excused, end.slow.difference(end.absent, fetching))
 
     async def open(self) -> None:
