@@ -26,7 +26,7 @@ So the rule is stricter where much is missing, and takes the user's word where l
 | Only classes with 16 rows count | A site with 64 classes of 15 rows each got no wait. Small classes now count together |
 | Count every site that declines to score as heard | A loop that crashed in the passes declines too. Only a site that was left out for wrong data is not counted. Without that, 5% of dead sites and 5% of bad sensors would fail the real job |
 | Where only a loss judges, an absent site's loss triples, and nothing else | A third of the fleet gone then refused a model that had saved 99.9% of the loss. Saving nine tenths now covers any weight. `verify` still fails |
-| Set the schedule back whenever the absent weight falls below `may_miss` | By reasoning: 5% dead and a changing share offline hover around a tenth. A return now counts if it is over a tenth of the weight by itself |
+| Set the schedule back whenever the absent weight falls below `may_miss` | By reasoning: 5% dead and a changing share offline hover around a tenth. A return now counts if it is over a tenth of the weight by itself, or a quarter under churn. What that gains on real rows is not measured |
 | Delete the weights of sites outside the average | An early leaver would count in full, and fail every small fleet that loses a site. Or a late one would not count, which is [an old bug](bug-excluded-site-is-unlearned.md) |
 | Exact counts of classes in each record | Every site gets all records, and half a byte for each class is enough for thresholds of 70 and 95% |
 
@@ -37,3 +37,24 @@ The burden of proof is on the new model, since a parent that had to win would lo
 **Masked labels.** Four sites with 30% of their labels masked withheld 64 rows each. Three then had under 48 with a label, and could only vote, while the fourth's 52 rows could overrule them. The draw now allows for the mask, and the headline decides only if it speaks for half of the weight.
 
 The scripts in `experiments/seal` that import the old verdict run at release 0.13.0.
+
+## The wait in ordinary weather
+
+A hold began whenever a tenth of the weight had missed two visits. With 15% offline that is nearly always, and nobody in particular is awaited. The share that the fleet file states as `offline` is now added to the tenth.
+One run each of `python -m simulator churn --whole --sites 96 --cell-size 12 --parts 4 --spell 2h --dead 5% --told`, on seed 0:
+
+| | Holds | Passes, of 184 planned | The passes end at | Sealed at |
+| --- | --- | --- | --- | --- |
+| Before | 25 | 192 | 64.3 h | 64.8 h |
+| After | 0 | 195 | 60.8 h | 64.8 h |
+
+Neither run left too much unheard. The second spent the saved hours in the seal, which is where a wait can change what `verify` says.
+A larger `may_miss` does not shorten the holds. At first it did, so a user who allowed for a lost site also gave up the free wait for one that would return.
+
+A sketched turn used to make three passes before it noticed a site that was already gone when it began. It now makes one, which mends healing seed 45000413.
+
+## What is still open
+
+- Passes do not begin again for sites that return during the seal, or for the last few visits. `verify` now fails both cases, but for late returns to sketched passes.
+- Whole passes offer no earlier model, and nobody offers the projected average. Each needs a second correction to be written and spread. In six small runs the first would have gained at most 0.3 points, and `verify` fails a broken constraint.
+- A quantiser's zero point is an integer, which no correction can move.
