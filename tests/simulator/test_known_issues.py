@@ -86,8 +86,6 @@ def test_three_cells_on_a_small_budget_keep_their_passes_when_a_third_of_the_sit
         assert not fleet.finals[0].manifest.cut_short
 
 
-
-
 @known("upkeep and repairs come out of aligning's bytes")
 def test_a_small_budget_keeps_half_of_its_passes_under_churn():
     small = {"parameters": 43_000, "budget_models": 10, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
