@@ -23,6 +23,12 @@ from tests.rehearsal.rehearsals import Rehearsal, failed, skerry, statuses
 
 pytestmark = pytest.mark.xdist_group("two cells")
 
+TASK = """
+import skerry
+from skerry.tasks.tiny import *
+
+CONTRACT = skerry.Contract(may_miss=0.15)  # the site that dies has 12% of the rows
+"""
 FAULTS = [
     {"kind": "kill", "sites": [0], "at": "checkpoint", "lasts": "0.5s"},
     {"kind": "kill", "sites": [3], "at": "saved"},
@@ -32,7 +38,9 @@ FAULTS = [
 
 @pytest.fixture(scope="module")
 def rehearsed(tmp_path_factory):
-    run = Rehearsal(tmp_path_factory.mktemp("run"), FAULTS, sites=10, merge={"cell_size": 5, "precision": "8 bits"})
+    (task := tmp_path_factory.mktemp("run") / "task.py").write_text(TASK)
+    merge = {"cell_size": 5, "precision": "8 bits"}
+    run = Rehearsal(task.parent, FAULTS, sites=10, run={"task": str(task)}, merge=merge)
     assert run.process.returncode == 0, run.process.stderr
     return run.out
 
