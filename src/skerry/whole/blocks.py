@@ -123,10 +123,11 @@ def cut(
     for name in matrices:
         (role, rate), shape = astuple(facts[name]), shapes[name]
         kind = "table" if (role == "table" if role and not settings.side else name in tables) else "matrix"
-        size = min(spreads[name], _usual(unmasked(base[name], masks.get(name))))
-        size = size if kind == "table" else min(size, max(1.0, LARGE_SHARE * size))
+        usual = min(spreads[name], _usual(unmasked(base[name], masks.get(name))))
+        size = usual if kind == "table" else min(usual, max(1.0, LARGE_SHARE * usual))
+        fading = min(1.0, rate * size / usual if size < usual else rate) ** 2
         fineness = FINENESS if name in fine else 1
-        step = {"floor": rate * FLOOR / math.sqrt(shape[1]), "fading": min(1.0, rate) ** 2, "is_end": name in ends}
+        step = {"floor": rate * FLOOR / math.sqrt(shape[1]), "fading": fading, "is_end": name in ends}
         for there in places(shape, settings, 1 if settings.side else _cost(fineness)):
             rows, columns = (each.stop - each.start for each in there)
             add(

@@ -147,12 +147,14 @@ def test_a_stated_rate_scales_only_those_steps_in_passes_and_in_local_training(n
 
 
 def test_weights_with_a_low_rate_hardly_fade():
-    def left(rate):
-        block = blocks_of(nn.Linear(8, 8), weight=skerry.Weights(rate=rate))["weight"]
+    def left(rate, size=1.0):
+        (layer := nn.Linear(8, 8)).weight.data *= size
+        block = blocks_of(layer, weight=skerry.Weights(rate=rate))["weight"]
         owner.apply(state := State(block, WholeSettings()), block.base, Pace(0.0, 0.5))
         return np.linalg.norm(state.weights) / np.linalg.norm(block.base)
 
     assert left(1.0) == pytest.approx(0.5) and left(0.1) > 0.99
+    assert left(1.0, size=100.0) > 0.98  # such as frequencies, whose steps are short too
 
 
 def test_a_pattern_that_fits_nothing_is_refused(tmp_path):
