@@ -50,7 +50,10 @@ The line is in the task since it is a fact of the data, which every fleet file a
 
 **A regression, mended.** At first the line was obeyed wherever sites had 15% of the classes. An independent test gave four sites two classes of their own each, and got 91.8 for 96.4.
 So the old check of whether sites' differences cancel is back, against an even mix in place of the held-out one. It is skipped where sites have three quarters of the classes.
-Test: `test_so_do_sites_whose_classes_never_meet_the_others`.
+
+**That check went again in 0.14.0,** since it overrode what the task had stated. Sketched passes on such sites pay those points again, so the manual says to leave the line out there.
+Whole passes still wait until the model leans towards sites' own classes. That is measured, and guesses at no meaning. Adjusting from the start cost a small `gearbox` 0.5 points with chosen rows, and cost the full one 0.7 before.
+With two classes of their own at each of eight sites, the model never leaned, and scored 99.2 with the line and without.
 
 **Test:** `test_held_out_rows_do_not_decide_whether_a_sites_own_mix_is_taken_out`.
 

@@ -58,11 +58,38 @@ On `gearbox` the decay also rose sooner, as is explained under Cost, and that ma
 
 Eight real nodes ran a task with 2% of faults and 5% of its labels shuffled. Faults made 2% of each site's first pass and 6 to 9% of the later ones, also at a site that was killed and restarted. `verify` passed. That run had no control.
 
-## Where it is off
+## Own losses, BatchNorm and small sites
 
-- A site needs half as many rows again as a pass takes. So `gearbox` and `wakes`, whose sites give all their rows in each visit, gain nothing. Nor would `provinces` or `echoes` at their small sites, and neither was run.
-- A task's own loss may compare the rows of a batch, and gives a row's loss only by a call for each. BatchNorm's statistics must be those of all rows. The keeper of a parent's classes counts the classes in its batches.
-- A model may mix its rows by hand. So the eight worst rows are scored again in other company, and nothing is chosen unless their losses are the same.
+At first all three went without, and so did runs from a parent. Those needed nothing new, once [kept rows](kept-rows.md) were ordinary rows.
+
+**Near misses count alike at every site.** At first their weight went by the chance in the site's own pool. A site with no rows or no time to spare then gave its near misses up to four times less than others did, which changed its share.
+The weight now goes by the chance that a row would have in a full pool, also if every row is taken. On a small `gearbox` whose sites give all their rows, that scored 98.55 for 98.54. So it is fair, and gains nothing there.
+
+**An own loss** gives no row's loss, so the error comes from the contract's outputs and targets. Any error will do, since weights undo the choice.
+
+| How to apply the weights | Verdict |
+| --- | --- |
+| A hook on the model's outputs, as for the default loss | The loss may call any part of the model, or add terms that the hook misses |
+| One call for each row | Far too slow |
+| Working out a weighted mean's hidden weights from a few calls | It would cover class weights, but guesses what the code means |
+| **One call for each weight,** rounded at random to a power of 2 | About five calls for a batch. It is exact for any mean over rows, with any penalty added |
+
+Each visit checks that the groups' losses add up to the batch's within 2%. If not, as for a root or torch's class weights, rows are taken in turn. Near misses get no extra weight, and half of the draws stay uniform, since the loss may have terms that the errors say nothing of.
+
+**BatchNorm** runs on the fleet's statistics, so its gradient needed nothing. The statistics are measured on one more batch, of rows in turn.
+
+| Single runs on seed 7 | In turn | Chosen |
+| --- | --- | --- |
+| Simulated: an own loss, BatchNorm, 3% of faults, 5% of labels shuffled, and a flipped sensor at one site of eight. Balanced accuracy | 87.9 | 89.4 |
+| Simulated: `echoes` with 40 classes and 32 sites. Accuracy, and balanced | 72.0, 37.5 | 72.3, 38.7 |
+| [The small twin](finding-the-rate.md): `gearbox` with 5% of its labels shuffled for good | 93.3 | 94.9 |
+| The same with half of the sensors flipped at one site of 16 | 92.7 | 94.8 |
+| `provinces` in that twin, on seed 1, with its rows dealt evenly | 83.1, 57.6 | 84.6, 62.8 |
+
+Both long tails gain, but by far too little to close their gaps. At 600 sites they get sketched passes, which choose no rows.
+
+The first of those tasks also ran on eight real nodes, of which two were slowed and two were killed once. In a longer run of it, faults rose from 3% of each site's rows to 6%, and the slow sites took a quarter as many rows.
+**That fleet showed no gain:** it scored 88.5 after 280 passes, and 0.13.0 scored 90.3 after 321, with the same withheld loss. Its model is so small that five calls take far longer than one, and the machine was crowded.
 
 ## Cost
 
@@ -71,7 +98,7 @@ The loss on chosen rows says nothing of overfitting, so the pool's mean loss ste
 
 ## Left to do
 
-- Runs from a parent, and tasks with a loss of their own. A contract that states that the loss is a mean over rows would allow the latter.
-- The bias gained more than the lower noise did. It could be applied as plain weights at sites that have no rows to spare.
+- Tasks that predict `Other()`, and torch's class weights, still take their rows in turn.
+- A quick machine takes no more rows than the plan's limit, even if it has time to.
 
 **Test.** `tests/learning/whole/test_choosing.py`.

@@ -54,12 +54,19 @@ So the decay fades out between slopes of 0.1 and 0.2. `wakes` has a slope of 0.0
 
 ## On the shipped code
 
-These are single runs of the learning simulator on seed 1, as in `python -m benchmarks.zoo`, and without fits. The rules were tuned on that seed of the twin.
+These are single runs of the learning simulator, without fits. The rules were tuned on seed 1 of the twin. The zoo's earlier figures on seed 7 also predate chosen rows.
 
 | | Before | After | The steps grew |
 | --- | --- | --- | --- |
-| The LSTM | 90.4 | 93.6 | 3.4 times |
-| The narrow transformer | 98.3 | 97.5 | 1.8 times |
+| The LSTM, on seed 1; on seed 7 | 90.4; 88.6 | 93.6; 93.5 | 3.4 times |
+| The narrow transformer | **98.3**; 96.5 | **97.5**; 98.1 | 1.8 times |
+| `gearbox` at 600 sites, with 128 rows a visit | 98.54 | 98.58 | 2.0 times |
+| `narrow_gearbox` at 600 sites | 98.23 | 98.62 | 2.0 times |
+| `wakes` at 600 sites | 97.10 | 97.13 | Not at all |
+
+So only the LSTM's gain is beyond doubt. The transformer leaves a plateau at a time that varies from run to run. The fleets of 600 take their rows many times, and so had their decay before.
+
+**The early decay first cost the state-space layer a point:** 96.3 for 97.3 on seed 7. Its frequencies take a sixth of the usual step, but decayed in full. Their decay now goes by the square of that share, as a stated rate's does. That scored 98.0, and 98.5 for 98.1 on seed 1.
 
 ## Retreats and absent classes
 
