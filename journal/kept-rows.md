@@ -42,10 +42,50 @@ Not tried: drawing kept rows evenly by class. It would raise a fault of 0.3% to 
 
 Over three months in a `gearbox` fleet, the recall of absent faults must stay within 2 points of what made rows give, with no more false alarms.
 
+Four simulated sites had about 4,000 rows a month, of three makes of gearbox, and took 1,024 steps. Four faults of 40 had no rows after the first month.
+The figures are those faults' recall on fresh rows, and in brackets the share of all rows that were wrongly taken for them. With so few passes (48), none gained, so this measures local training.
+
+| Seed | Month 1 | Month 2: made | Kept | Month 3: made | Kept | Accuracy in month 3: made | Kept |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 70.6 (2.0) | 75.3 (5.9) | 74.8 (1.5) | 74.6 (7.7) | 76.4 (1.1) | 77.3 | 87.9 |
+| 1 | 52.4 (3.1) | 60.7 (9.0) | 61.6 (2.8) | 61.6 (12.7) | 60.9 (1.8) | 67.1 | 79.6 |
+| 2 | 72.0 (3.4) | 78.1 (10.6) | 76.0 (2.5) | 76.5 (13.7) | 75.7 (1.9) | 67.3 | 79.2 |
+
+Kept rows trail by 0.2 points on average. One month of six misses the gate, by 0.1, and it is of seed 2, on which nothing was tuned. Made rows raised three to seven times
+as many false alarms, and by the third month had undone all that the second had learned. So they were deleted.
+
+```sh
+python experiments/forgetting/months.py "task=gearbox sites=4 budget=5 steps=1024 align.most_passes=48 seed=2" "" "1:0 3:0 5:0 7:0" "1:0 3:0 5:0 7:0"
+```
+
+The gate was first missed by 4 to 5 points. The default loss makes up for a site's mix of classes, and what it is told of that mix decides the recall. Month 2 of seed 1:
+
+| The loss counts | The absent classes' further share | Recall |
+| --- | --- | --- |
+| Every draw | A half | 55.6 |
+| Every draw but the further ones | All of it again | 50.7 |
+| Each row once | None | 60.2 |
+| **Each row once** | **A half** | **61.6** |
+
+I had guessed that more draws would raise the recall. But this net knows a fault's 400 rows by heart, and repeating them only narrows the class.
+Counted once, an absent class has fewer rows than the others, and the loss then asks a wider margin for it. A loop's own loss gets no such help.
+
+## Other results
+
+- **A warm month** (four sites, 1,024 steps) now scores 98.7 over all weathers, as its parent does. It scored 80 to 86. Flags and quantities hold as well.
+- **A new sensor** first got the readings of random rows of this month. Where it showed a new fault, that put the fault's readings into healthy old rows, and a run on real nodes found half of that fault. An old row now takes them from the nearest new row of its class, by the old features and any quantities.
+- **Local training can undo part of a parent,** as was once seen (44.8 became 38.8). It takes skewed sites with hardly any gossip. Sixteen `turbine` sites took a parent of 62.1 to an average of 56.7 without gossip, and of 81.8 with half a model of it. Kept rows gave 57.1 and 83.0, so they do not mend that. The seal can keep the parent, but the passes still start from the worse average.
+
 ## What is lost
 
 - **A fault that no running site has kept.** Made rows held the classes of a site that was down or retired, and of a parent that was trained elsewhere. Now those are forgotten, and `verify` fails. The first month after an upgrade needs earlier months' files once.
 - **Real rows are stored for longer than their files.** They stay at the site.
+
+## Other guesses about a parent and its rows
+
+- **Where new columns lie** was guessed for rows without names: they were taken to be last, and the parent's scales chose the axis. A sensor in the middle passed in silence. Now only recorded names place them, and anything else is refused.
+- **Which part of a row is its label** was guessed when rows were withheld. The contract now says.
+- **Windows that were cut by hand** are still found by their equal values. That only widens the gaps around withheld rows. A refusal would need the same code, and would turn away tasks that work.
 
 ## What stayed
 

@@ -119,6 +119,13 @@ def test_absent_faults_are_kept_and_a_new_one_is_learned_as_well_as_without_keep
     assert kept[0] > plain[0] - 1 and kept[2] > plain[2] - 3 and kept[4] > max(80, plain[4] - 3), (plain, kept)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing holds the model to its parent")
+def test_a_fault_that_no_site_has_kept_rows_of_is_not_forgotten(last_month):
+    parent, _ = last_month("classes")
+    child = trained(parent, draw(30_000, THIS_MONTH), None)
+    assert all(recalls(child, "classes")[[1, 3]] > recalls(parent, "classes")[[1, 3]] - 5)
+
+
 @pytest.mark.parametrize("kind", ["classes", "flags of 0"])
 def test_a_fault_that_has_become_far_rarer_is_kept(last_month, kind):
     parent, keeping = last_month(kind)
