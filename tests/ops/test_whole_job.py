@@ -113,7 +113,8 @@ def test_two_runs_from_init_to_report(project):
     ashore.rename(result)
     february = fetch_and_verify(project, project.folder / "second result")
     assert (february.run, february.parent, february.initial_digest) == ("february", "january", january.model_digest)
-    assert february.model_digest != january.model_digest
+    assert february.average_digest not in (None, january.model_digest)
+    assert (february.model_digest == january.model_digest) == february.keeps_parent  # its rows are January's again
     assert read_manifest(project.site("east") / "earlier/january/final.safetensors") == january
     skerry("fetch", last_months, "--out", project.folder / "again")
     assert read_manifest(project.folder / "again/final.safetensors") == january
