@@ -8,6 +8,11 @@
 An earlier study, on a copy of the step, found that rounding costs 1.5 points at 1M parameters, 2.8 at 4M and 3.5 at 10M. Shifts and chosen rows together took its model of 4M from 95.1 to 97.7.
 Those were single runs without wrong labels, on a copy, so each had to be confirmed by itself.
 
+## The question for many machines
+
+What do models of 10M and 50M parameters score at 600 sites with the shipped arithmetic, and if they miss, which part costs the points?
+One core makes about 170 GFLOP/s here. So the 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, and members' error feedback alone takes 120 GB at 50M. One machine of 32 cores cannot answer it.
+
 ## On the shipped code
 
 ```sh

@@ -63,6 +63,7 @@ NOT_TRAINING = (
     "metric",
     "turns",
     "hours",
+    "mbit_s",
     "whole",
 )
 ROUND_TRIP_S, LINK_BYTES_S = 0.1, 62_500.0  # of the reference fleet
@@ -120,6 +121,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     budget: Annotated[float, Meta(ge=0)] = 0.0  # in models. With one, the planner sets the next, and the commit rounds
     gossip: Annotated[float, Meta(ge=0)] = 1.6  # the allowance on the wire, in models
     hours: Annotated[float, Meta(gt=0)] = 6.0  # that the run is planned for
+    mbit_s: Annotated[float, Meta(ge=0)] = 0.0  # of each link. With 0 it grows with the model
     split: Split = Split()
     cell_size: Count | None = None  # None leaves it to the planner
     method: Literal["sketch", "whole", "none", "server"] = "sketch"  # a server averages all sites, once for each model
@@ -283,7 +285,7 @@ def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
     first, *others = (SiteInfo(at, trial.sites, f"site-{at}", "", trial.seed) for at in tried_sites(trial.sites))
     initial = initial_model(task, trial.seed, trial.init_from or None, first, others=others).to(trial.device)
     layout, method = layout_of(initial), "none" if trial.method == "server" else trial.method
-    link_bytes_s = LINK_BYTES_S * max(1.0, layout.size / 1e6)
+    link_bytes_s = trial.mbit_s * 1e6 / 8 or LINK_BYTES_S * max(1.0, layout.size / 1e6)
     site = SitePlan("", "", int(trial.budget * layout.model_bytes), link_bytes_s, link_bytes_s)
     request = PlanRequest(
         name="",

@@ -1,0 +1,135 @@
+"""The learning simulator's whole passes, spread over machines. See journal/size.md.
+
+    torchrun ... -m experiments.size.spread.passes "task=large_gearbox sites=600 budget=5 threads=8 cache=FOLDER"
+
+Every rank follows the same course, and has some of each cell's members and some of the blocks. The passes begin at the
+initial weights. The last score is that of the rounded correction, which the seal would be offered. The first rank saves
+the run in the cache, from which any number of ranks can go on.
+"""
+
+import copy
+import pickle
+import random
+import sys
+import time
+
+import torch
+
+from experiments.size.spread.ranks import Ranks
+from experiments.size.spread.worker import SpreadWorker
+from skerry.data.batches import row_count
+from skerry.formats.manifest import Record
+from skerry.learning.influence.pass_record import PassRecord
+from skerry.learning.simulate.members import deaths_of
+from skerry.learning.simulate.outage import Outage
+from skerry.learning.simulate.run import _untrained
+from skerry.learning.simulate.site import classes_of
+from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate.trial import set_up
+from skerry.learning.simulate.whole import worker
+from skerry.learning.simulate.whole.ledger import Ledger
+from skerry.learning.simulate.whole.passes import _SAVED, _Run
+from skerry.storage.files import write_atomically
+from skerry.tasks.loading import FleetInfo
+from skerry.tasks.model import layout_of, load_state, load_tensors, state_of
+from skerry.tasks.scoring import score
+from skerry.tensors.correction import apply, encode
+
+TRACES, TIMED_PASSES = 10, (4, 10, 25, 50)
+
+
+class SpreadFleet:
+    """Stands in for the simulator's `Fleet`."""
+
+    def __init__(self, setup, ranks):
+        self.setup, self.workers, self._ranks = setup, ranks.count, ranks
+
+    def scatter(self, function, arguments):
+        own = arguments[self._ranks.own]
+        if function is worker.start:
+            base, _, unmoved = own
+            self.sites = [site for cell in self.setup.cells for site in cell[self._ranks.own :: self.workers]]
+            self.worker = SpreadWorker(self._ranks, self.setup.trial.threads, self.setup, base, self.sites, unmoved)
+            return []
+        result = getattr(self.worker, own[0].__name__)(*own[1:])
+        with self.worker._timed("wait for " + own[0].__name__):
+            results, late = zip(*self._ranks.shared((result, self.worker.late)), strict=True)
+        self.worker.late, self.late = {}, getattr(self, "late", {}) | {k: v for each in late for k, v in each.items()}
+        return results
+
+    def each_shard(self, function, call):
+        return self.scatter(function, [call] * self.workers)
+
+
+class SpreadRun(_Run):
+    def __init__(self, setup, ranks, base):
+        fleet, self._ranks = SpreadFleet(setup, ranks), ranks
+        ledger = Ledger(setup.costs, setup.align.allowance_bytes - setup.visits.closing_bytes)
+        super().__init__(fleet, base, ledger, deaths_of(setup.trial, random.Random(setup.trial.seed)), None)
+        rows = {site: member._source._gradients._data for site, member in fleet.worker._members.items()}
+        own = [Record(k, b"", row_count(v), 0, classes=classes_of(v, setup.task.meaning)) for k, v in rows.items()]
+        self._outage = Outage(setup, {each.site: each for part in ranks.shared(own) for each in part})
+        self.records = {site: PassRecord() for site in range(setup.trial.sites)}
+
+    def _pass(self, *arguments):
+        """The loss of a member's pool is known a pass later, which is long before its next visit."""
+        self._fleet.late = {}
+        super()._pass(*arguments)
+        self._readings |= self._fleet.late
+
+    def save(self, path):
+        parts = self._ranks.at_first(self._fleet.worker.saved())
+        if not self._ranks.own:
+            own, blocks = {name: getattr(self, name) for name in _SAVED}, {k: v for p in parts for k, v in p.items()}
+            write_atomically(path, pickle.dumps((own, self._outage.course, self.records, blocks)))
+
+    def weights(self):
+        """At the first rank."""
+        parts = self._ranks.at_first(self._fleet.worker.exact())
+        return None if self._ranks.own else self._fleet.worker.tensors({k: v for p in parts for k, v in p.items()})
+
+
+def main(line):
+    ranks, began_s = Ranks(), time.monotonic()
+    setup = set_up(trial := trial_of(next(grid(line))))
+    torch.set_num_threads(trial.threads)
+    torch.set_flush_denormal(True)
+    base = ranks.from_first(None if ranks.own else _untrained(setup))
+    run, path = SpreadRun(setup, ranks, base), setup.passes_file
+    heldout = None if ranks.own else setup.task.heldout(FleetInfo(trial.sites, trial.seed))
+    model = None if ranks.own else copy.deepcopy(setup.initial)
+
+    def say(*words):
+        print(f"{time.monotonic() - began_s:.0f} s:", *words, flush=True)
+
+    def scores():
+        return {name: round(each, 3) for name, each in score(setup.task, model, heldout).items() if type(each) is float}
+
+    if saved := ranks.from_first(path and path.exists() and path.read_bytes()):
+        run.records |= run.restore(saved)
+    say(line, "|", len(saved or b""), "bytes restored")
+    traced, first = int(TRACES * run.course.progress), run.course.passes
+    while run.visit(run.records):
+        if (passes := run.course.passes - first) in TIMED_PASSES or passes % 100 == 0:
+            spent_s = run._fleet.worker.spent_s
+            say(run.course.passes, "passes;", *(f"{name} {each:.1f}," for name, each in spent_s.items()))
+            spent_s.clear()
+        if traced < (traced := int(TRACES * run.course.progress)) < TRACES:
+            if path:
+                run.save(path)
+            if weights := run.weights():
+                load_tensors(model, weights)
+                say(f"{run.course.progress:.2f}", run.steering.pace, scores(), f"forgetting={run._rota.forgetting:.2f}")
+    if weights := run.weights():
+        load_tensors(model, weights)
+        exact, final, layout = scores(), state_of(model), layout_of(model)
+        load_tensors(model := copy.deepcopy(model), base)
+        average = state_of(model)
+        load_state(model, apply(average, encode(final, average, layout, setup.align.sums.final_bits), layout))
+        figures = scores() | {f"whole_{name}": each for name, each in exact.items()} | run.figures()
+        say("RESULT", line, "|", *(f"{name}={each:.4g}" for name, each in figures.items()))
+    ranks.shared(None)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])

@@ -1,0 +1,122 @@
+"""The simulator's worker on many threads. The arithmetic is the shipped one, and only its order in time differs."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+from threadpoolctl import ThreadpoolController
+
+from skerry.learning.simulate.whole.worker import Sent, Worker
+from skerry.whole import owner
+from skerry.whole.states import State
+
+BLAS = ThreadpoolController().select(user_api="blas")
+
+
+class Deferred:
+    """A block's sender, which codes in a thread of the pool."""
+
+    def __init__(self, sender, pool):
+        self.sender, self._pool = sender, pool
+
+    def send(self, gradient, **options):
+        return self._pool.submit(self.sender.send, gradient, **options)
+
+
+class SpreadWorker(Worker):
+    """Gradients go straight to their owners. Members choose their next rows while the owners step."""
+
+    def __init__(self, ranks, threads, *arguments):
+        super().__init__(*arguments)
+        self._ranks, self._threads, self.spent_s = ranks, threads, Counter()
+        self._pool = ThreadPoolExecutor(threads, initializer=torch.set_flush_denormal, initargs=(True,))
+        self._idle = ThreadPoolExecutor(1, initializer=torch.set_flush_denormal, initargs=(True,))
+        self._choosing, self.late = self._idle.submit(dict), {}
+        self._by_size = sorted(self._blocks, key=lambda block: -block.size)
+        for member in self._members.values():
+            member._senders = [Deferred(each, self._pool) for each in member._senders]
+
+    def begin(self, blocks):
+        super().begin(blocks)
+        self._hosted = self._ranks.shared(blocks)
+
+    def changes_for(self, cell, lost, coarseness):
+        assert not lost
+        views = self._views[cell]
+        with self._timed("change"):
+            return self._each_state(lambda number, state: owner.change_for(views[number], state, coarseness=coarseness))
+
+    def send(self, cell, changes, members, steering, present):
+        own, views = {site: self._members[site] for site in members if site in self._members}, self._views[cell]
+        with self._timed("view"), BLAS.limit(limits=1):
+            numbers = [block.number for block in self._by_size]
+            for view in self._pool.map(lambda number: views[number].changed(changes[number]), numbers):
+                views[view.block.number] = view
+        with self._timed("choosing"):
+            self.late = self._choosing.result()
+        with self._timed("gradient"), BLAS.limit(limits=1), self._cast():
+            if new := [member for member in own.values() if not member._average.rows]:
+                self._replica.load((block, block.base) for block in self._blocks)
+                for member in new:
+                    member._source.shift.adjust(steering.adjusts, present)
+                    member._adjusts = steering.adjusts
+                    member.score_average()
+            list(self._pool.map(lambda view: self._replica.put([(view.block, view.weights)]), views))
+            self._replica.load()
+            coding = {site: self._gradient(site, steering, present) for site in own}
+            with self._timed("(coding)"):
+                messages = {site: [each.result() for each in futures] for site, futures in coding.items()}
+        for view in views:
+            if view.block.number not in self._states:
+                del vars(view)["weights"]  # which is half of the memory for views
+        sent = {site: Sent([range(len(each)) for each in messages[site]], own[site].reading()) for site in own}
+        with self._timed("swap"):
+            parcels = [{b: {site: each[b] for site, each in messages.items()} for b in some} for some in self._hosted]
+            self._inbox = self._ranks.swap(parcels)
+        self._choosing = self._idle.submit(self._choose, own)
+        return sent
+
+    def step(self, sent, steering):
+        def stepped(number, state):
+            messages = {site: each for parcel in self._inbox for site, each in parcel[number].items()}
+            result, written = owner.step(state, messages, steering), state.write()
+            self._states[number] = State.read(state.block, self._settings, written)
+            return result, len(written)
+
+        with self._timed("step"):
+            return self._each_state(stepped)
+
+    def tensors(self, exact):
+        self._choosing.result()
+        return super().tensors(exact)
+
+    def _gradient(self, site, steering, present):
+        member = self._members[site]
+        torch.manual_seed(int(np.random.SeedSequence([self._trial.seed, site, steering.visits]).generate_state(1)[0]))
+        futures = member.send(steering, self._plan.rows, present=present)
+        member.score_view()
+        assert futures, "a gradient is unsound"
+        return futures
+
+    def _choose(self, members):
+        with self._cast():
+            for member in members.values():
+                member.choose_rows(pool=self._trial.whole.pool)
+        return {site: member.reading() for site, member in members.items()}
+
+    def _each_state(self, function):
+        large = sum(state.block.size > self._by_size[0].size / 2 for state in self._states.values())
+        with BLAS.limit(limits=max(1, self._threads // 2 // max(1, large))):
+            return dict(zip(self._states, self._pool.map(function, *zip(*self._states.items())), strict=True))
+
+    def _cast(self):
+        return torch.autocast("cpu", torch.bfloat16, self._trial.align.bfloat16)
+
+    @contextmanager
+    def _timed(self, name):
+        began_s = time.monotonic()
+        yield
+        self.spent_s[name] += time.monotonic() - began_s

@@ -1,0 +1,10 @@
+"""A transformer of 0.8M parameters."""
+
+from experiments.size.tasks import scaled
+
+ANY_CLASS_ANYWHERE = True
+site_data, site_heldout, heldout = scaled.records(1)
+
+
+def build_model():
+    return scaled.Tagger(width=128)
