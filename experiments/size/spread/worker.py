@@ -9,11 +9,13 @@ import numpy as np
 import torch
 from threadpoolctl import ThreadpoolController
 
-from skerry.learning.simulate.whole.worker import Sent, Worker
+from experiments.size.spread import quick
+from skerry.learning.simulate.whole.worker import BATCH_ROWS, Sent, Worker
 from skerry.whole import owner
 from skerry.whole.states import State
 
 BLAS = ThreadpoolController().select(user_api="blas")
+BATCH_ROWS["cpu"] = 3072  # many threads need large batches
 
 
 class Deferred:
@@ -31,8 +33,10 @@ class SpreadWorker(Worker):
 
     def __init__(self, ranks, threads, *arguments):
         super().__init__(*arguments)
+        quick.install()
         self._ranks, self._threads, self.spent_s = ranks, threads, Counter()
         self._pool = ThreadPoolExecutor(threads, initializer=torch.set_flush_denormal, initargs=(True,))
+        self._readers = ThreadPoolExecutor(threads, initializer=torch.set_flush_denormal, initargs=(True,))
         self._idle = ThreadPoolExecutor(1, initializer=torch.set_flush_denormal, initargs=(True,))
         self._choosing, self.late = self._idle.submit(dict), {}
         self._by_size = sorted(self._blocks, key=lambda block: -block.size)
@@ -81,7 +85,8 @@ class SpreadWorker(Worker):
 
     def step(self, sent, steering):
         def stepped(number, state):
-            messages = {site: each for parcel in self._inbox for site, each in parcel[number].items()}
+            received = sorted(each for parcel in self._inbox for each in parcel[number].items())
+            messages = {site: quick.Ahead(self._readers, state.block, each) for site, each in received}
             result, written = owner.step(state, messages, steering), state.write()
             self._states[number] = State.read(state.block, self._settings, written)
             return result, len(written)
