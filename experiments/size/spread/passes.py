@@ -119,7 +119,7 @@ def main(line):
                 run.save(path)
             if weights := run.weights():
                 load_tensors(model, weights)
-                say(f"{run.course.progress:.2f}", run.steering.pace, scores(), f"forgetting={run._rota.forgetting:.2f}")
+                say(f"{run.course.progress:.2f}", run.steering.pace, scores(), f"forgetting={run.course.rota.forgetting:.2f}")
     if weights := run.weights():
         load_tensors(model, weights)
         exact, final, layout = scores(), state_of(model), layout_of(model)
