@@ -4,18 +4,20 @@
 
 Every rank follows the same course, and has some of each cell's members and some of the blocks. The passes begin at the
 initial weights. The last score is that of the rounded correction, which the seal would be offered. The first rank saves
-the run in the cache, from which any number of ranks can go on.
+the run in the cache, from which any number of ranks can go on. With END, a Unix time, it makes only the passes that
+fit until then, as a fleet does that is short of time.
 """
 
 import copy
+import os
 import pickle
 import random
 import sys
 import time
-
-import torch
+from collections import deque
 
 from experiments.size.spread.ranks import Ranks
+from experiments.size.spread.threads import Threaded, pool_of
 from experiments.size.spread.worker import SpreadWorker
 from skerry.data.batches import row_count
 from skerry.formats.manifest import Record
@@ -24,18 +26,19 @@ from skerry.learning.simulate.members import deaths_of
 from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.run import _untrained
 from skerry.learning.simulate.site import classes_of
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
 from skerry.learning.simulate.trial import set_up
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
 from skerry.learning.simulate.whole.passes import _SAVED, _Run
+from skerry.merge.visits import course as rules
 from skerry.storage.files import write_atomically
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of
 from skerry.tasks.scoring import score
 from skerry.tensors.correction import apply, encode
 
-TRACES, TIMED_PASSES = 10, (4, 10, 25, 50)
+TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 50
 
 
 class SpreadFleet:
@@ -69,6 +72,8 @@ class SpreadRun(_Run):
         rows = {site: member._source._gradients._data for site, member in fleet.worker._members.items()}
         own = [Record(k, b"", row_count(v), 0, classes=classes_of(v, setup.task.meaning)) for k, v in rows.items()]
         self._outage = Outage(setup, {each.site: each for part in ranks.shared(own) for each in part})
+        self._times_s, self.in_time, limits = deque(maxlen=200), 1e9, rules._limits
+        rules._limits = lambda *state: limits(*state) | {rules.LATE: min(self.in_time, limits(*state)[rules.LATE])}
         self.records = {site: PassRecord() for site in range(setup.trial.sites)}
 
     def _pass(self, *arguments):
@@ -76,6 +81,11 @@ class SpreadRun(_Run):
         self._fleet.late = {}
         super()._pass(*arguments)
         self._readings |= self._fleet.late
+        if end_s := float(os.environ.get("END", "0")):
+            self._times_s.append(now_s := self._ranks.from_first(time.time()))
+            if len(self._times_s) > FIRST_PASSES:
+                each_s = (now_s - self._times_s[FIRST_PASSES // 2]) / (len(self._times_s) - 1 - FIRST_PASSES // 2)
+                self.in_time = max(1, (end_s - now_s) / each_s)
 
     def save(self, path):
         parts = self._ranks.at_first(self._fleet.worker.saved())
@@ -92,17 +102,20 @@ class SpreadRun(_Run):
 def main(line):
     ranks, began_s = Ranks(), time.monotonic()
     setup = set_up(trial := trial_of(next(grid(line))))
-    torch.set_num_threads(trial.threads)
-    torch.set_flush_denormal(True)
+    use_one_core()
     base = ranks.from_first(None if ranks.own else _untrained(setup))
     run, path = SpreadRun(setup, ranks, base), setup.passes_file
     heldout = None if ranks.own else setup.task.heldout(FleetInfo(trial.sites, trial.seed))
     model = None if ranks.own else copy.deepcopy(setup.initial)
+    if model:
+        load_tensors(model, base)
+        average, threaded = state_of(model), Threaded(model, pool_of(trial.threads), trial.threads)
 
     def say(*words):
         print(f"{time.monotonic() - began_s:.0f} s:", *words, flush=True)
 
     def scores():
+        threaded.refresh()
         return {name: round(each, 3) for name, each in score(setup.task, model, heldout).items() if type(each) is float}
 
     if saved := ranks.from_first(path and path.exists() and path.read_bytes()):
@@ -112,7 +125,7 @@ def main(line):
     while run.visit(run.records):
         if (passes := run.course.passes - first) in TIMED_PASSES or passes % 100 == 0:
             spent_s = run._fleet.worker.spent_s
-            say(run.course.passes, "passes;", *(f"{name} {each:.1f}," for name, each in spent_s.items()))
+            say(run.course.passes, f"passes at {run.course.progress:.3f}, floor {run.steering.pace.floor:.2f};", *(f"{name} {each:.1f}," for name, each in spent_s.items()))
             spent_s.clear()
         if traced < (traced := int(TRACES * run.course.progress)) < TRACES:
             if path:
@@ -123,9 +136,9 @@ def main(line):
     if weights := run.weights():
         load_tensors(model, weights)
         exact, final, layout = scores(), state_of(model), layout_of(model)
-        load_tensors(model := copy.deepcopy(model), base)
-        average = state_of(model)
+        say("exact", exact)
         load_state(model, apply(average, encode(final, average, layout, setup.align.sums.final_bits), layout))
+        del model.forward  # the last score is taken in float32
         figures = scores() | {f"whole_{name}": each for name, each in exact.items()} | run.figures()
         say("RESULT", line, "|", *(f"{name}={each:.4g}" for name, each in figures.items()))
     ranks.shared(None)

@@ -1,10 +1,12 @@
-"""Shortcuts that leave the arithmetic of a pass as it is."""
+"""Shortcuts for an owner's step, which leave its arithmetic as it is but for the last bits of floats."""
 
 from collections import Counter
 
 import numpy as np
+import torch
 
-from skerry.whole import gradients, wire
+from skerry.whole import gradients, states, steps, totals, wire
+from skerry.whole.blocks import spread
 
 MEASURED = 50  # of so many states and totals, one is really packed, for its length
 
@@ -34,7 +36,39 @@ class Ahead(list):
         super().__init__([message, pool.submit(_read, block, message)] if message else [])
 
 
-def install():
+def install(product, pool):
+    """`product` multiplies two matrices on many threads. The three functions below follow the shipped ones."""
+    roots = {}
+
+    def newton_schulz(matrix):
+        (a, b, c), x = steps.NEWTON_SCHULZ, matrix.T if (is_tall := matrix.shape[0] > matrix.shape[1]) else matrix
+        for _ in range(5):
+            gram = product(x, x.T)
+            x = a * x + product(b * gram + c * product(gram, gram), x)
+        return x.T if is_tall else x
+
+    def cube_root(matrix):
+        if matrix.shape[0] > matrix.shape[1]:
+            return np.ascontiguousarray(cube_root(matrix.T).T)
+        unit = matrix / np.float32(size := spread(matrix) + steps.TINY)
+        energies, turn = (each.numpy() for each in torch.linalg.eigh(torch.from_numpy(product(unit, unit.T))))
+        gains = np.cbrt(size / (np.maximum(energies, 1e-6 * energies[-1]) + steps.TINY)).astype(np.float32)
+        return product(product(turn * gains, turn.T), unit)
+
+    def cube(root):
+        is_tall = root.shape[0] > root.shape[1]
+        return product(root, product(root.T, root)) if is_tall else product(product(root, root.T), root)
+
+    def with_momentum(rule, total):
+        """The momentum's root is begun as soon as the momentum is known."""
+        ahead = steps.Rule._with_momentum(rule, total)
+        momentum = rule.state["momentum"]
+        roots[id(momentum)] = momentum, pool.submit(cube_root, momentum)
+        return ahead
+
+    steps.newton_schulz, steps.Muon._with_momentum = newton_schulz, with_momentum
+    states.cube_root = lambda matrix: roots.pop(id(matrix))[1].result() if id(matrix) in roots else cube_root(matrix)
+    totals.cube_root, totals.cube, states.cube = cube_root, cube, cube
     gradients.read = lambda block, ahead: ahead.pop().result() if len(ahead) > 1 else _read(block, ahead[0])
     wire.pack = lambda label, *arrays: (
         Unpacked(label, arrays) if label.startswith((b"state", b"total")) else _pack(label, *arrays)

@@ -2,20 +2,21 @@
 
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 import numpy as np
 import torch
-from threadpoolctl import ThreadpoolController
 
 from experiments.size.spread import quick
+from experiments.size.spread.threads import Threaded, pool_of, product
 from skerry.learning.simulate.whole.worker import BATCH_ROWS, Sent, Worker
+from skerry.learning.whole.replica import Replica
 from skerry.whole import owner
 from skerry.whole.states import State
 
-BLAS = ThreadpoolController().select(user_api="blas")
 BATCH_ROWS["cpu"] = 3072  # many threads need large batches
+FLOORS = 200
 
 
 class Deferred:
@@ -32,12 +33,13 @@ class SpreadWorker(Worker):
     """Gradients go straight to their owners. Members choose their next rows while the owners step."""
 
     def __init__(self, ranks, threads, *arguments):
+        Replica.floor_share = _seldom(Replica.floor_share)
         super().__init__(*arguments)
-        quick.install()
-        self._ranks, self._threads, self.spent_s = ranks, threads, Counter()
-        self._pool = ThreadPoolExecutor(threads, initializer=torch.set_flush_denormal, initargs=(True,))
-        self._readers = ThreadPoolExecutor(threads, initializer=torch.set_flush_denormal, initargs=(True,))
-        self._idle = ThreadPoolExecutor(1, initializer=torch.set_flush_denormal, initargs=(True,))
+        self._ranks, self.spent_s = ranks, Counter()
+        self._pool, self._owners, self._roots = (pool_of(threads) for _ in range(3))
+        self._idle, self._idlers = pool_of(1), pool_of(threads, 10)
+        self._threaded = Threaded(self._model, self._pool, threads)
+        quick.install(partial(product, self._pool, threads), self._roots)
         self._choosing, self.late = self._idle.submit(dict), {}
         self._by_size = sorted(self._blocks, key=lambda block: -block.size)
         for member in self._members.values():
@@ -55,21 +57,23 @@ class SpreadWorker(Worker):
 
     def send(self, cell, changes, members, steering, present):
         own, views = {site: self._members[site] for site in members if site in self._members}, self._views[cell]
-        with self._timed("view"), BLAS.limit(limits=1):
+        with self._timed("view"):
             numbers = [block.number for block in self._by_size]
             for view in self._pool.map(lambda number: views[number].changed(changes[number]), numbers):
                 views[view.block.number] = view
         with self._timed("choosing"):
-            self.late = self._choosing.result()
-        with self._timed("gradient"), BLAS.limit(limits=1), self._cast():
+            self.late, self._threaded.pool = self._choosing.result(), self._pool
+        with self._timed("gradient"), self._cast():
             if new := [member for member in own.values() if not member._average.rows]:
                 self._replica.load((block, block.base) for block in self._blocks)
+                self._threaded.refresh()
                 for member in new:
                     member._source.shift.adjust(steering.adjusts, present)
                     member._adjusts = steering.adjusts
                     member.score_average()
             list(self._pool.map(lambda view: self._replica.put([(view.block, view.weights)]), views))
             self._replica.load()
+            self._threaded.refresh()
             coding = {site: self._gradient(site, steering, present) for site in own}
             with self._timed("(coding)"):
                 messages = {site: [each.result() for each in futures] for site, futures in coding.items()}
@@ -77,16 +81,17 @@ class SpreadWorker(Worker):
             if view.block.number not in self._states:
                 del vars(view)["weights"]  # which is half of the memory for views
         sent = {site: Sent([range(len(each)) for each in messages[site]], own[site].reading()) for site in own}
+        self._threaded.pool = self._idlers
+        self._choosing = self._idle.submit(self._choose, own)
         with self._timed("swap"):
             parcels = [{b: {site: each[b] for site, each in messages.items()} for b in some} for some in self._hosted]
             self._inbox = self._ranks.swap(parcels)
-        self._choosing = self._idle.submit(self._choose, own)
         return sent
 
     def step(self, sent, steering):
         def stepped(number, state):
             received = sorted(each for parcel in self._inbox for each in parcel[number].items())
-            messages = {site: quick.Ahead(self._readers, state.block, each) for site, each in received}
+            messages = {site: quick.Ahead(self._pool, state.block, each) for site, each in received}
             result, written = owner.step(state, messages, steering), state.write()
             self._states[number] = State.read(state.block, self._settings, written)
             return result, len(written)
@@ -113,9 +118,8 @@ class SpreadWorker(Worker):
         return {site: member.reading() for site, member in members.items()}
 
     def _each_state(self, function):
-        large = sum(state.block.size > self._by_size[0].size / 2 for state in self._states.values())
-        with BLAS.limit(limits=max(1, self._threads // 2 // max(1, large))):
-            return dict(zip(self._states, self._pool.map(function, *zip(*self._states.items())), strict=True))
+        states = sorted(self._states.items(), key=lambda each: -each[1].block.size)
+        return dict(self._owners.map(lambda each: (each[0], function(*each)), states))
 
     def _cast(self):
         return torch.autocast("cpu", torch.bfloat16, self._trial.align.bfloat16)
@@ -125,3 +129,16 @@ class SpreadWorker(Worker):
         began_s = time.monotonic()
         yield
         self.spent_s[name] += time.monotonic() - began_s
+
+
+def _seldom(floor_share):
+    """One measurement takes 15 s at 50M. So a rank's members share one, and renew it once in so many times."""
+    found = []
+
+    def shared(replica, draw):
+        forward = vars(replica.model).pop("forward", None)
+        found.append(found[-1] if len(found) % FLOORS else floor_share(replica, draw))
+        vars(replica.model).update({"forward": forward} if forward else {})
+        return found[-1]
+
+    return shared
