@@ -15,6 +15,7 @@ import random
 import sys
 import time
 from collections import deque
+from types import SimpleNamespace
 
 from experiments.size.spread.ranks import Ranks
 from experiments.size.spread.threads import Threaded, pool_of
@@ -22,15 +23,16 @@ from experiments.size.spread.worker import SpreadWorker
 from skerry.data.batches import row_count
 from skerry.formats.manifest import Record
 from skerry.learning.influence.pass_record import PassRecord
+from skerry.learning.simulate import run as stages
 from skerry.learning.simulate.members import deaths_of
 from skerry.learning.simulate.outage import Outage
-from skerry.learning.simulate.run import _untrained
 from skerry.learning.simulate.site import classes_of
 from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
 from skerry.learning.simulate.trial import set_up
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
 from skerry.learning.simulate.whole.passes import _SAVED, _Run
+from skerry.learning.statistics.balance import pooled_mix
 from skerry.merge.visits import course as rules
 from skerry.storage.files import write_atomically
 from skerry.tasks.loading import FleetInfo
@@ -38,6 +40,7 @@ from skerry.tasks.model import layout_of, load_state, load_tensors, state_of
 from skerry.tasks.scoring import score
 from skerry.tensors.correction import apply, encode
 
+MEASURED_SITES = 16  # for the scales of the readings
 TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 50
 
 
@@ -53,6 +56,12 @@ class SpreadFleet:
             base, _, unmoved = own
             self.sites = [site for cell in self.setup.cells for site in cell[self._ranks.own :: self.workers]]
             self.worker = SpreadWorker(self._ranks, self.setup.trial.threads, self.setup, base, self.sites, unmoved)
+            self.rows = {site: member._source._gradients._data for site, member in self.worker._members.items()}
+            objective = self.setup.task.objective(self.setup.initial, self.rows[self.sites[0]])
+            own = {site: objective.class_counts(data) for site, data in self.rows.items()}
+            counts = {site: each for part in self._ranks.shared(own) for site, each in part.items()}
+            counted = SimpleNamespace(kind="classes", class_counts=counts.get)  # so that no rank draws all rows
+            vars(self.setup)["_fleet_mix"] = pooled_mix(sorted(counts), counted)
             return []
         result = getattr(self.worker, own[0].__name__)(*own[1:])
         with self.worker._timed("wait for " + own[0].__name__):
@@ -69,7 +78,7 @@ class SpreadRun(_Run):
         fleet, self._ranks = SpreadFleet(setup, ranks), ranks
         ledger = Ledger(setup.costs, setup.align.allowance_bytes - setup.visits.closing_bytes)
         super().__init__(fleet, base, ledger, deaths_of(setup.trial, random.Random(setup.trial.seed)), None)
-        rows = {site: member._source._gradients._data for site, member in fleet.worker._members.items()}
+        rows = fleet.rows
         own = [Record(k, b"", row_count(v), 0, classes=classes_of(v, setup.task.meaning)) for k, v in rows.items()]
         self._outage = Outage(setup, {each.site: each for part in ranks.shared(own) for each in part})
         self._times_s, self.in_time, limits = deque(maxlen=200), 1e9, rules._limits
@@ -103,7 +112,8 @@ def main(line):
     ranks, began_s = Ranks(), time.monotonic()
     setup = set_up(trial := trial_of(next(grid(line))))
     use_one_core()
-    base = ranks.from_first(None if ranks.own else _untrained(setup))
+    stages.MEASURED_SITES = MEASURED_SITES
+    base = ranks.from_first(None if ranks.own else stages._untrained(setup))
     run, path = SpreadRun(setup, ranks, base), setup.passes_file
     heldout = None if ranks.own else setup.task.heldout(FleetInfo(trial.sites, trial.seed))
     model = None if ranks.own else copy.deepcopy(setup.initial)
