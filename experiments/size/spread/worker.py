@@ -1,5 +1,6 @@
 """The simulator's worker on many threads. The arithmetic is the shipped one, and only its order in time differs."""
 
+import math
 import time
 from collections import Counter
 from contextlib import contextmanager
@@ -17,6 +18,8 @@ from skerry.whole.states import State
 
 BATCH_ROWS["cpu"] = 3072  # many threads need large batches
 FLOORS = 200
+MOST_WAIT_S = 1.5  # for a member that is still scoring its pool. It then chooses from what it has, as a slow site does
+SLOWER = 1.5  # than a rank with small blocks or none, which then takes the large ones
 
 
 class Deferred:
@@ -35,7 +38,7 @@ class SpreadWorker(Worker):
     def __init__(self, ranks, threads, *arguments):
         Replica.floor_share = _seldom(Replica.floor_share)
         super().__init__(*arguments)
-        self._ranks, self.spent_s = ranks, Counter()
+        self._ranks, self.spent_s, self._view_s = ranks, Counter(), 0.0
         self._pool, self._owners, self._roots = (pool_of(threads) for _ in range(3))
         self._idle, self._idlers = pool_of(1), pool_of(threads, 10)
         self._threaded = Threaded(self._model, self._pool, threads)
@@ -51,16 +54,20 @@ class SpreadWorker(Worker):
 
     def changes_for(self, cell, lost, coarseness):
         assert not lost
+        self._relieve_the_slowest()
         views = self._views[cell]
         with self._timed("change"):
             return self._each_state(lambda number, state: owner.change_for(views[number], state, coarseness=coarseness))
 
     def send(self, cell, changes, members, steering, present):
         own, views = {site: self._members[site] for site in members if site in self._members}, self._views[cell]
+        began_s = time.monotonic()
         with self._timed("view"):
             numbers = [block.number for block in self._by_size]
             for view in self._pool.map(lambda number: views[number].changed(changes[number]), numbers):
                 views[view.block.number] = view
+        self._view_s += (time.monotonic() - began_s - self._view_s) / 3
+        self._choosing_end_s = time.monotonic() + MOST_WAIT_S
         with self._timed("choosing"):
             self.late, self._threaded.pool = self._choosing.result(), self._pool
         with self._timed("gradient"), self._cast():
@@ -81,7 +88,7 @@ class SpreadWorker(Worker):
             if view.block.number not in self._states:
                 del vars(view)["weights"]  # which is half of the memory for views
         sent = {site: Sent([range(len(each)) for each in messages[site]], own[site].reading()) for site in own}
-        self._threaded.pool = self._idlers
+        self._threaded.pool, self._choosing_end_s = self._idlers, math.inf
         self._choosing = self._idle.submit(self._choose, own)
         with self._timed("swap"):
             parcels = [{b: {site: each[b] for site, each in messages.items()} for b in some} for some in self._hosted]
@@ -103,6 +110,22 @@ class SpreadWorker(Worker):
         self._choosing.result()
         return super().tensors(exact)
 
+    def _relieve_the_slowest(self):
+        """Shared machines slow down for minutes at a time. All ranks apply the same changes, which shows who has."""
+        times_s, hosted = self._ranks.shared(self._view_s), self._hosted
+        loads = [sum(self._blocks[number].size for number in each) for each in hosted]
+        busy = [rank for rank, load in enumerate(loads) if load > max(loads) / 2]
+        slow = max(busy, key=times_s.__getitem__)
+        fast = min((rank for rank in range(len(loads)) if rank not in busy), key=times_s.__getitem__, default=slow)
+        if times_s[slow] > SLOWER * times_s[fast]:
+            other = {slow: fast, fast: slow}.get(self._ranks.own)
+            written = {number: state.write() for number, state in self._states.items() if other is not None}
+            received = self._ranks.swap([written if rank == other else None for rank in range(len(loads))])
+            if other is not None:
+                self._states = {k: State.read(self._blocks[k], self._settings, v) for k, v in received[other].items()}
+            hosted[slow], hosted[fast] = hosted[fast], hosted[slow]
+            self.spent_s["moves"] += 1
+
     def _gradient(self, site, steering, present):
         member = self._members[site]
         torch.manual_seed(int(np.random.SeedSequence([self._trial.seed, site, steering.visits]).generate_state(1)[0]))
@@ -114,7 +137,8 @@ class SpreadWorker(Worker):
     def _choose(self, members):
         with self._cast():
             for member in members.values():
-                member.choose_rows(pool=self._trial.whole.pool)
+                member.choose_rows(lambda: time.monotonic() < self._choosing_end_s, self._trial.whole.pool)
+                self.spent_s["pools cut short"] += time.monotonic() > self._choosing_end_s
         return {site: member.reading() for site, member in members.items()}
 
     def _each_state(self, function):
