@@ -15,6 +15,7 @@ import random
 import sys
 import time
 from collections import deque
+from functools import partial
 from types import SimpleNamespace
 
 from experiments.size.spread.ranks import Ranks
@@ -41,7 +42,7 @@ from skerry.tasks.scoring import score
 from skerry.tensors.correction import apply, encode
 
 MEASURED_SITES = 16  # for the scales of the readings
-TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 50
+TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 30
 
 
 class SpreadFleet:
@@ -53,12 +54,10 @@ class SpreadFleet:
     def scatter(self, function, arguments):
         own = arguments[self._ranks.own]
         if function is worker.start:
-            base, _, unmoved = own
-            self.sites = [site for cell in self.setup.cells for site in cell[self._ranks.own :: self.workers]]
-            self.worker = SpreadWorker(self._ranks, self.setup.trial.threads, self.setup, base, self.sites, unmoved)
+            self.worker = SpreadWorker(self._ranks, self.setup, own[0])
             self.rows = {site: member._source._gradients._data for site, member in self.worker._members.items()}
-            objective = self.setup.task.objective(self.setup.initial, self.rows[self.sites[0]])
-            own = {site: objective.class_counts(data) for site, data in self.rows.items()}
+            objective = partial(self.setup.task.objective, self.setup.initial)
+            own = {site: objective(data).class_counts(data) for site, data in self.rows.items()}
             counts = {site: each for part in self._ranks.shared(own) for site, each in part.items()}
             counted = SimpleNamespace(kind="classes", class_counts=counts.get)  # so that no rank draws all rows
             vars(self.setup)["_fleet_mix"] = pooled_mix(sorted(counts), counted)
@@ -78,7 +77,7 @@ class SpreadRun(_Run):
         fleet, self._ranks = SpreadFleet(setup, ranks), ranks
         ledger = Ledger(setup.costs, setup.align.allowance_bytes - setup.visits.closing_bytes)
         super().__init__(fleet, base, ledger, deaths_of(setup.trial, random.Random(setup.trial.seed)), None)
-        rows = fleet.rows
+        rows = vars(fleet).pop("rows")
         own = [Record(k, b"", row_count(v), 0, classes=classes_of(v, setup.task.meaning)) for k, v in rows.items()]
         self._outage = Outage(setup, {each.site: each for part in ranks.shared(own) for each in part})
         self._times_s, self.in_time, limits = deque(maxlen=200), 1e9, rules._limits

@@ -5,20 +5,25 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 from functools import partial
+from statistics import median
 
 import numpy as np
 import torch
 
 from experiments.size.spread import quick
 from experiments.size.spread.threads import Threaded, pool_of, product
-from skerry.learning.simulate.whole.worker import BATCH_ROWS, Sent, Worker
+from skerry.data.batches import row_count
+from skerry.learning.simulate.whole.worker import BATCH_ROWS, Sent, Unmeasured, Worker
+from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.task_source import TaskSource
 from skerry.whole import owner
 from skerry.whole.states import State
 
 BATCH_ROWS["cpu"] = 3072  # many threads need large batches
 FLOORS = 200
 MOST_WAIT_S = 1.5  # for a member that is still scoring its pool. It then chooses from what it has, as a slow site does
+FAR_SLOWER = 1.7  # than the usual rank and a spare one, which then takes the members
 SLOWER = 1.5  # than a rank with small blocks or none, which then takes the large ones
 
 
@@ -35,9 +40,14 @@ class Deferred:
 class SpreadWorker(Worker):
     """Gradients go straight to their owners. Members choose their next rows while the owners step."""
 
-    def __init__(self, ranks, threads, *arguments):
+    def __init__(self, ranks, setup, base):
+        self._setup, threads = setup, setup.trial.threads
+        self._places = min(ranks.count, max(map(len, setup.cells)))
+        self._placed = [rank if rank < self._places else None for rank in range(ranks.count)]  # the others are spare
         Replica.floor_share = _seldom(Replica.floor_share)
-        super().__init__(*arguments)
+        super().__init__(setup, base, self._sites(ranks.own), set())
+        if not self._members:  # a spare rank must not stop the others to measure this
+            self._replica.floor_share = lambda _: None
         self._ranks, self.spent_s, self._view_s = ranks, Counter(), 0.0
         self._pool, self._owners, self._roots = (pool_of(threads) for _ in range(3))
         self._idle, self._idlers = pool_of(1), pool_of(threads, 10)
@@ -45,8 +55,9 @@ class SpreadWorker(Worker):
         quick.install(partial(product, self._pool, threads), self._roots)
         self._choosing, self.late = self._idle.submit(dict), {}
         self._by_size = sorted(self._blocks, key=lambda block: -block.size)
+        self._loader, self._loading = pool_of(2), {}
         for member in self._members.values():
-            member._senders = [Deferred(each, self._pool) for each in member._senders]
+            self._defer(member)
 
     def begin(self, blocks):
         super().begin(blocks)
@@ -54,22 +65,26 @@ class SpreadWorker(Worker):
 
     def changes_for(self, cell, lost, coarseness):
         assert not lost
-        self._relieve_the_slowest()
+        times_s = self._ranks.shared(self._view_s)
+        self._move_blocks(times_s)
+        self._move_members(times_s)
         views = self._views[cell]
         with self._timed("change"):
             return self._each_state(lambda number, state: owner.change_for(views[number], state, coarseness=coarseness))
 
     def send(self, cell, changes, members, steering, present):
-        own, views = {site: self._members[site] for site in members if site in self._members}, self._views[cell]
+        views = self._views[cell]
         began_s = time.monotonic()
         with self._timed("view"):
             numbers = [block.number for block in self._by_size]
             for view in self._pool.map(lambda number: views[number].changed(changes[number]), numbers):
                 views[view.block.number] = view
-        self._view_s += (time.monotonic() - began_s - self._view_s) / 3
+        self._view_s += (time.monotonic() - began_s - self._view_s) / 4
         self._choosing_end_s = time.monotonic() + MOST_WAIT_S
         with self._timed("choosing"):
             self.late, self._threaded.pool = self._choosing.result(), self._pool
+        self._members |= {site: self._restarted(site) for site in members if site in self._loading}
+        own = {site: self._members[site] for site in members if site in self._members}
         with self._timed("gradient"), self._cast():
             if new := [member for member in own.values() if not member._average.rows]:
                 self._replica.load((block, block.base) for block in self._blocks)
@@ -110,9 +125,37 @@ class SpreadWorker(Worker):
         self._choosing.result()
         return super().tensors(exact)
 
-    def _relieve_the_slowest(self):
+    def _sites(self, rank):
+        place = self._placed[rank]
+        return [] if place is None else [site for cell in self._setup.cells for site in cell[place :: self._places]]
+
+    def _defer(self, member):
+        member._senders = [Deferred(each, self._pool) for each in member._senders]
+        return member
+
+    def _move_members(self, times_s):
+        """To a spare rank, where they begin as after a restart."""
+        placed = self._placed
+        slow = max((rank for rank, each in enumerate(placed) if each is not None), key=times_s.__getitem__)
+        fast = min((rank for rank, each in enumerate(placed) if each is None), key=times_s.__getitem__, default=slow)
+        if times_s[slow] > FAR_SLOWER * max(times_s[fast], median(times_s)):
+            placed[slow], placed[fast] = None, placed[slow]
+            self.spent_s["moves of members"] += 1
+            if self._ranks.own in (slow, fast):
+                infos = map(self._setup.info, self._sites(self._ranks.own))
+                self._members = {}
+                self._loading = {each.index: self._loader.submit(self._setup.data, each) for each in infos}
+
+    def _restarted(self, site):
+        setup, data = self._setup, self._loading.pop(site).result()
+        gradients = setup.gradients(self._model, data, setup.info(site), BATCH_ROWS["cpu"])
+        source = (TaskSource if self._trial.whole.fits else Unmeasured)(gradients, self._model, site, setup.metric)
+        sizes = row_count(data), setup.training.least_rows, len(setup.cells)
+        return self._defer(Member(self._replica, source, self._settings.coding, *sizes))
+
+    def _move_blocks(self, times_s):
         """Shared machines slow down for minutes at a time. All ranks apply the same changes, which shows who has."""
-        times_s, hosted = self._ranks.shared(self._view_s), self._hosted
+        hosted = self._hosted
         loads = [sum(self._blocks[number].size for number in each) for each in hosted]
         busy = [rank for rank, load in enumerate(loads) if load > max(loads) / 2]
         slow = max(busy, key=times_s.__getitem__)
