@@ -97,6 +97,20 @@ def test_a_richer_budget_has_a_higher_bill(skerry):
     assert 0 < poor < rich <= 6.4
 
 
+def test_a_smaller_copy_is_scored_on_the_real_plan_and_bill(skerry, tmp_path):
+    (small := tmp_path / "small.py").write_text(TASK)
+    (tmp_path / "sites.csv").write_text("name,data\n" + "".join(f"f{n},{tmp_path}/{n % 4}.txt\n" for n in range(8)))
+    task = TASK.replace("8, 32", "8, 128").replace("32, 4", "128, 4") + "def heldout(): raise ValueError\n"
+    fleet = (
+        FLEET.replace("[merge]", '[merge]\nturns = "whole"\ncell_size = 4')
+        .replace("400 kB", "2 MB")
+        .replace("25 s", "1 min")
+    )
+    found = json.loads(skerry("--json", "--threads", "1", "--smaller", small, task=task, fleet=fleet).stdout)
+    assert (found["budget_bytes"], found["is_close"]) == (2_000_000, True)
+    assert "those of small.py, with 2" in found["scaled_down"][0]
+
+
 def test_rows_that_do_not_fit_are_sampled(skerry):
     task = TASK.replace("arange(400)", "arange(500_000)")
     found = json.loads(skerry("--json", "--memory", "600 MB", task=task).stdout)

@@ -21,6 +21,7 @@ from skerry.rehearsal.forecast.census import Census, Device
 from skerry.rehearsal.forecast.limits import limits
 from skerry.rehearsal.forecast.progress import Countdown
 from skerry.rehearsal.forecast.sizing import Machine, Sizing
+from skerry.rehearsal.forecast.smaller import Smaller
 from skerry.tasks.model import describe_run
 
 FLEET = """
@@ -79,6 +80,25 @@ def test_a_model_that_cannot_fit_is_refused_with_the_sites_that_do(fleet_of):
         assert sizing(fleet_of(), 50, 2000, 32e9).trial
     sites = int(str(refusal.value).split("--sites ")[1].split(",")[0])
     assert sizing(fleet_of(sites, turns="auto"), 50, 2000, 32e9).trial.trained == sites
+
+
+@pytest.mark.parametrize("duration", ["72 h", "40 h"])
+def test_a_smaller_copy_gets_the_real_plans_share_of_bytes_passes_and_rows(fleet_of, tmp_path, duration):
+    real = planner(50)(fleet := fleet_of(duration=duration))
+    small_fleet, small = Smaller(tmp_path / "small.py", 1 / 25, planner(2)).following(fleet, real)
+    ours, theirs = small.align.visits, real.align.visits
+    assert (small_fleet.run.task, small.cells) == (str(tmp_path / "small.py"), real.cells)
+    assert small.sites[0].budget_bytes == real.sites[0].budget_bytes / 25
+    assert ours.rows == round(theirs.rows / 25)
+    assert 0.85 * theirs.laps < ours.laps <= theirs.laps
+    assert ours.duration_s / ours.visit_s <= 1.001 * theirs.duration_s / theirs.visit_s
+
+
+def test_a_smaller_copy_needs_whole_passes_and_fewer_weights(fleet_of, tmp_path):
+    with pytest.raises(BadInput, match="needs a plan with whole passes"):
+        Smaller(tmp_path, 0.5, planner(1)).following(fleet := fleet_of(turns="sketch"), planner(2)(fleet))
+    with pytest.raises(BadInput, match="is no smaller"):
+        Smaller(tmp_path, 1.0, planner(2)).following(fleet := fleet_of(), planner(2)(fleet))
 
 
 @pytest.mark.parametrize(("duration", "limit"), [("72 h", "bytes"), ("4 h", "time")])

@@ -30,6 +30,12 @@ BAR_WIDTH = 30
 @sites_option
 @budgets_option(help='For every site, such as "3 models". Repeat it to draw the gap against the bill.')
 @seed_option
+@click.option(
+    "--smaller",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    metavar="TASK.py",
+    help="A smaller copy of the task, to simulate in place of a model that is too large.",
+)
 @click.option("--device", default="cpu", show_default=True, help='Where gradients are taken, such as "cuda".')
 @click.option("--threads", type=click.IntRange(1), help="The most cores to use.")
 @click.option(
@@ -54,6 +60,7 @@ def command(
     sites: int | None,
     budgets: tuple[Budget, ...],
     seed: int | None,
+    smaller: Path | None,
     device: str,
     threads: int | None,
     memory_bytes: int | None,
@@ -72,7 +79,7 @@ def command(
     from skerry.rehearsal.forecast.run import Means, make_forecast  # imports torch
 
     with _output_aside():
-        means = Means(device, threads, memory_bytes, patience_s)
+        means = Means(device, threads, memory_bytes, patience_s, smaller)
         forecast = make_forecast(fleet, fleet_sites, budgets, means, console(stderr=True))
     if as_json:
         print_json(asdict(forecast.budgets[0]) | asdict(forecast))

@@ -6,6 +6,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -28,6 +30,7 @@ from skerry.rehearsal.forecast.census import Census, find_device, find_headline,
 from skerry.rehearsal.forecast.limits import Limit, describe_passes, limits
 from skerry.rehearsal.forecast.progress import Countdown, status_line
 from skerry.rehearsal.forecast.sizing import Machine, Sizing, row_share
+from skerry.rehearsal.forecast.smaller import Smaller, with_task
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.survey import Survey, survey
 from skerry.verify.promises import most_gap
@@ -42,6 +45,7 @@ class Means:
     threads: int | None = None
     memory_bytes: int | None = None
     patience_s: float = float("inf")
+    smaller: Path | None = None  # a task that stands in for the fleet's
 
 
 class Outcome(Struct, frozen=True):
@@ -74,12 +78,16 @@ class Forecast(Struct, frozen=True):
 
 def make_forecast(fleet: Fleet, fleet_sites: int, budgets: Sequence[Budget], means: Means, screen: Console) -> Forecast:
     """`fleet` may be a sample of one with `fleet_sites`. This process must not have used a GPU yet."""
+    whole, fleet = fleet, with_task(fleet, means.smaller) if means.smaller else fleet
     device = in_fork(partial(find_device, means.device, fleet), has_gpu=True)
     for note in _own_loops(fleet):
         screen.print(note)
     with _needing_rows():
-        task = survey(fleet)
-    plans, refused = _plans(fleet, task, budgets)
+        real = survey(whole)
+        task = survey(fleet) if means.smaller else real
+    real_plans, refused = _plans(whole, real, budgets)
+    smaller = means.smaller and Smaller(means.smaller, task.layout.model_bytes / real.layout.model_bytes, task.plan)
+    plans = [smaller.following(*each) for each in real_plans] if smaller else real_plans
     cores = means.threads or linux.usable_cores()
     memory_bytes = means.memory_bytes or int(MEMORY_SHARE * linux.free_memory_bytes())
     machine = Machine(cores - BASELINE_CORES * (cores >= SPARE_FROM_CORES), memory_bytes, device, task.step_s)
@@ -93,7 +101,8 @@ def make_forecast(fleet: Fleet, fleet_sites: int, budgets: Sequence[Budget], mea
         raise BadInput(f"No site could take part, since {training.too_few_rows}.")
     sizings = [Sizing(*each, census, machine) for each in plans]
     _check_time(sizings, means.patience_s)
-    for note in dict.fromkeys(note for sizing in sizings for note in _scaled_down(sizing, fleet_sites)):
+    notes = [[*([smaller.note(each.plan)] if smaller else []), *_scaled_down(each, fleet_sites)] for each in sizings]
+    for note in dict.fromkeys(chain(*notes)):
         screen.print(note)
 
     steps = multiprocessing.RawValue("q")
@@ -108,9 +117,10 @@ def make_forecast(fleet: Fleet, fleet_sites: int, budgets: Sequence[Budget], mea
         while not job.has_ended(within_s=1):
             show(f"The baseline trains until it stops gaining, and has taken {steps.value:,} steps")
         baseline = job.result()
-    outcomes = [_outcome(*each, baseline, task, fleet_sites) for each in zip(sizings, figures, strict=True)]
+    runs = zip(real_plans, figures, notes, strict=True)
+    outcomes = [_outcome(*each, census, baseline, real, fleet_sites) for each in runs]
     currency = fleet.link.price.currency if fleet.link.price else None
-    model_bytes = task.layout.model_bytes
+    model_bytes = real.layout.model_bytes
     return Forecast(metric, task.sites, fleet_sites, fleet.run.seed, model_bytes, currency, outcomes, refused)
 
 
@@ -158,7 +168,7 @@ def _check_time(sizings: Sequence[Sizing], patience_s: float) -> None:
         trial = sizings[0].trial
         raise BadInput(
             f"Simulating {trial.sites:,} sites would take {format_duration(needed_s)} or more here, with "
-            f"{trial.workers} at a time. Use fewer --sites or a larger machine, or wait for it with "
+            f"{trial.workers} at a time. Use a --smaller task or fewer --sites, or wait for it with "
             f'--patience "{format_duration(8 * needed_s)}".'
         )
 
@@ -190,8 +200,16 @@ def _simulate(sizing: Sizing, countdown: Countdown) -> Figures:
         raise RunFailed(f"{sizing.trial.device} ran out of memory. Use fewer --threads or --sites.") from None
 
 
-def _outcome(sizing: Sizing, figures: Figures, baseline: Baseline, task: Survey, fleet_sites: int) -> Outcome:
-    fleet, plan, metric, expected = sizing.fleet, sizing.plan, baseline.metric, forecast(sizing.plan)
+def _outcome(
+    planned: tuple[Fleet, Plan],
+    figures: Figures,
+    notes: list[str],
+    census: Census,
+    baseline: Baseline,
+    task: Survey,
+    fleet_sites: int,
+) -> Outcome:
+    (fleet, plan), metric, expected = planned, baseline.metric, forecast(planned[1])
     scores = {
         "final": numbers({name: figures.get(name) for name in baseline.score}),
         "average": numbers({name: figures.get("plain_" * bool(plan.align) + name) for name in baseline.score}),
@@ -201,7 +219,7 @@ def _outcome(sizing: Sizing, figures: Figures, baseline: Baseline, task: Survey,
     gap = metric.gap(scores["final"], baseline.score)
     is_close = gap is not None and gap <= most_gap(metric, best or 0.0)
     keeps_average = bool(plan.align) and scores["final"] == scores["average"]
-    found = limits(fleet, plan, task.plan, sizing.census.rows, keeps_average=keeps_average)
+    found = limits(fleet, plan, task.plan, census.rows, keeps_average=keeps_average)
     price = fleet.link.price
     return Outcome(
         billed_budget_bytes(plan),
@@ -212,5 +230,5 @@ def _outcome(sizing: Sizing, figures: Figures, baseline: Baseline, task: Survey,
         sent_bytes=expected.sent_bytes,
         bill=fleets_bill(plan, expected, price, plan.link.billing)[0] * fleet_sites / task.sites if price else None,
         scores=scores,
-        scaled_down=_scaled_down(sizing, fleet_sites),
+        scaled_down=notes,
     )

@@ -68,7 +68,7 @@ class Sizing:
             raise BadInput(
                 f"Simulating {sites:,} sites with a model of {format_bytes(model_bytes)} takes at least "
                 f"{format_bytes(least_bytes)} of memory, and there is {format_bytes(room_bytes)}. "
-                f"Use {f'--sites {fitting}, or ' * (fitting >= FEWEST_SITES)}more memory."
+                f"Use {f'--sites {fitting}, ' * (fitting >= FEWEST_SITES)}a --smaller task, or more memory."
             )
         cores = min(self.machine.cores, MOST_GPU_WORKERS if device.free_bytes else sites, sites)
         spare_bytes = max((room_bytes - least_bytes) / 2, room_bytes - self._memory_bytes(sites, sites))
