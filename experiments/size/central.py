@@ -2,8 +2,8 @@
 
     python -m experiments.size.central "task=large_gearbox seed=811 epochs=4,8 optimizer=muon,adamw"
 
-`skerry baseline` races many settings on a core each, which would take weeks at these sizes. As there, logits are shifted
-by each site's mix of labels. Every line is a whole run, whose rate falls to nothing.
+`skerry baseline` races many settings on a core each, which would take weeks at these sizes. As there, logits are
+shifted by each site's mix of labels. Every line is a whole run, whose rate falls to nothing.
 """
 
 import importlib
@@ -88,7 +88,9 @@ if __name__ == "__main__":
     torch.set_flush_denormal(True)
     torch.set_num_threads(len(os.sched_getaffinity(0)))
     for line in sys.argv[1:]:
-        choices = {name: each.split(",") for name, each in (DEFAULTS | dict(x.split("=") for x in line.split())).items()}
+        choices = {
+            name: each.split(",") for name, each in (DEFAULTS | dict(x.split("=") for x in line.split())).items()
+        }
         for values in product(*choices.values()):
             began_s, settings = time.monotonic(), dict(zip(choices, values, strict=True))
             trace = " ".join(f"{each:.2f}" for each in train(**settings))

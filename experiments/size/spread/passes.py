@@ -1,11 +1,12 @@
 """The learning simulator's whole passes, spread over machines. See journal/size.md.
 
-    torchrun ... -m experiments.size.spread.passes "task=large_gearbox sites=600 budget=5 threads=8 cache=FOLDER"
+    torchrun OPTIONS -m experiments.size.spread.passes "task=large_gearbox sites=600 budget=5 threads=2 cache=FOLDER"
 
-Every rank follows the same course, and has some of each cell's members and some of the blocks. The passes begin at the
-initial weights. The last score is that of the rounded correction, which the seal would be offered. The first rank saves
-the run in the cache, from which any number of ranks can go on. With END, a Unix time, it makes only the passes that
-fit until then, as a fleet does that is short of time.
+Every rank follows the same course, and has some of each cell's members and some of the blocks. Ranks beyond a cell's
+size are spares. It takes classifiers with one input, no dropout and no BatchNorm, from their initial weights. The last
+score is that of the rounded result, which the seal would be offered. The first rank saves the run in the cache, from
+which any number of ranks can go on. If END is set to a Unix time, the run makes only the passes that fit until then, as
+a fleet does that is short of time.
 """
 
 import copy
@@ -24,7 +25,6 @@ from experiments.size.spread.worker import SpreadWorker
 from skerry.data.batches import row_count
 from skerry.formats.manifest import Record
 from skerry.learning.influence.pass_record import PassRecord
-from skerry.learning.simulate import run as stages
 from skerry.learning.simulate.members import deaths_of
 from skerry.learning.simulate.outage import Outage
 from skerry.learning.simulate.site import classes_of
@@ -37,11 +37,10 @@ from skerry.learning.statistics.balance import pooled_mix
 from skerry.merge.visits import course as rules
 from skerry.storage.files import write_atomically
 from skerry.tasks.loading import FleetInfo
-from skerry.tasks.model import layout_of, load_state, load_tensors, state_of
+from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
 from skerry.tasks.scoring import score
 from skerry.tensors.correction import apply, encode
 
-MEASURED_SITES = 16  # for the scales of the readings
 TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 30
 
 
@@ -55,7 +54,7 @@ class SpreadFleet:
         own = arguments[self._ranks.own]
         if function is worker.start:
             self.worker = SpreadWorker(self._ranks, self.setup, own[0])
-            self.rows = {site: member._source._gradients._data for site, member in self.worker._members.items()}
+            self.rows = {site: member._source._gradients.data for site, member in self.worker._members.items()}
             objective = partial(self.setup.task.objective, self.setup.initial)
             own = {site: objective(data).class_counts(data) for site, data in self.rows.items()}
             counts = {site: each for part in self._ranks.shared(own) for site, each in part.items()}
@@ -111,13 +110,10 @@ def main(line):
     ranks, began_s = Ranks(), time.monotonic()
     setup = set_up(trial := trial_of(next(grid(line))))
     use_one_core()
-    stages.MEASURED_SITES = MEASURED_SITES
-    base = ranks.from_first(None if ranks.own else stages._untrained(setup))
-    run, path = SpreadRun(setup, ranks, base), setup.passes_file
+    run, path = SpreadRun(setup, ranks, tensors_of(copy.deepcopy(setup.initial))), setup.passes_file
     heldout = None if ranks.own else setup.task.heldout(FleetInfo(trial.sites, trial.seed))
     model = None if ranks.own else copy.deepcopy(setup.initial)
     if model:
-        load_tensors(model, base)
         average, threaded = state_of(model), Threaded(model, pool_of(trial.threads), trial.threads)
 
     def say(*words):
@@ -134,14 +130,23 @@ def main(line):
     while run.visit(run.records):
         if (passes := run.course.passes - first) in TIMED_PASSES or passes % 100 == 0:
             spent_s = run._fleet.worker.spent_s
-            say(run.course.passes, f"passes at {run.course.progress:.3f}, floor {run.steering.pace.floor:.2f};", *(f"{name} {each:.1f}," for name, each in spent_s.items()))
+            say(
+                run.course.passes,
+                f"passes at {run.course.progress:.3f}, floor {run.steering.pace.floor:.2f};",
+                *(f"{name} {each:.1f}," for name, each in spent_s.items()),
+            )
             spent_s.clear()
         if traced < (traced := int(TRACES * run.course.progress)) < TRACES:
             if path:
                 run.save(path)
             if weights := run.weights():
                 load_tensors(model, weights)
-                say(f"{run.course.progress:.2f}", run.steering.pace, scores(), f"forgetting={run.course.rota.forgetting:.2f}")
+                say(
+                    f"{run.course.progress:.2f}",
+                    run.steering.pace,
+                    scores(),
+                    f"forgetting={run.course.rota.forgetting:.2f}",
+                )
     if weights := run.weights():
         load_tensors(model, weights)
         exact, final, layout = scores(), state_of(model), layout_of(model)
