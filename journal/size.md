@@ -1,7 +1,7 @@
 # The gap against the model's size (bugs 122 and 135)
 
-**Decision:** members [choose their rows](chosen-rows.md), which ships. [Shifts](shifts.md) should be built next. Matrices [stay whole](whole-matrices.md).
-**Nothing of 10M or 50M has been scored with any of these.** No GPU was to be had in six more tries, and one run at 10M takes about seven core-hours. Both bugs stay open.
+**Decision:** members [choose their rows](chosen-rows.md), cells work in [shifts](shifts.md), and matrices [stay whole](whole-matrices.md). The learning simulator is spread over machines from `experiments/size/spread`, outside the package.
+[The runs at 10M and 50M](#large-runs) are below. No GPU was to be had in nine tries. Both bugs stay open.
 
 ## The problem
 
@@ -11,9 +11,66 @@ Those were single runs without wrong labels, on a copy, so each had to be confir
 ## The question for many machines
 
 What do models of 10M and 50M parameters score at 600 sites with the shipped arithmetic, and if they miss, which part costs the points?
-One core makes about 170 GFLOP/s here. So the 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, and members' error feedback alone takes 120 GB at 50M. One machine of 32 cores cannot answer it.
+The 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, and members' error feedback alone takes 120 GB at 50M. One machine of 32 cores cannot answer it.
+
+## Large runs
+
+All have 600 sites, seed 811, 5% dead, shifts and a least decay of 3. They ran on dc4d32a7, before the fleet found its own rate. The transformer labels each of four windows in a row, so it takes as many operations for a label as the MLP.
+None has ended yet. Larger tasks start far more slowly:
+
+| Model | Labels in a visit | After about 100 passes |
+| --- | --- | --- |
+| MLP of 1.1M | 64 | 50, after 80 |
+| MLP of 9.7M | 2,304 | 42, after 90 |
+| MLP of 50M | 2,944 | 13 |
+
+## Small copies, with chosen rows and shifts
+
+Each figure is one run at 600 sites with 5% dead, with the command in [the docs](../docs/accuracy.md#simulated-with-whole-passes). The first two columns ran a draft of 8d57c1e6, and the last a draft of be81f579, which adds the fleet's own rate and decay.
+
+| | No shifts | Shifts | Forgetting | With the rate and the decay |
+| --- | --- | --- | --- | --- |
+| `gearbox`, seed 701 | 98.46 | 98.86 | 1.25 | |
+| `narrow_gearbox` | 98.19 | 98.23 | 2.55, which ended them | 98.62 |
+| `wakes` | 96.85 | 97.10 | 1.07 | 97.13 |
+| `loads` | 96.90 | | | |
+| `pumps`, balanced | 97.73 | 97.88 | 1.81, which ended them | |
+| `gearbox`, seed 811, from the initial weights, 1,024 rows a visit | | 98.83 | 1.33 | |
+| The same with 128 rows | 98.17 | 98.54 | 1.20 | 98.58, before the seal |
+| The same with 64 rows | 96.89 | 97.28 | 1.15 | |
+
+- Shifts gain 0.25 to 0.4 on the shipped arithmetic, and the bound on forgetting protects `narrow_gearbox`.
+- With chosen rows, an eighth of the planned rows costs only 0.3. A sixteenth costs 1.5.
+- On 2.5 models with cells of 33, shifts left only 250 passes. `gearbox` scored 91.9, `wakes` 86.5 and `loads` 92.3. The planner has since [chosen smaller cells, and no shifts](shifts.md), for such budgets.
+
+## Spreading a run
+
+Every process follows the same course, and has one member of each cell and some blocks. Gradients go straight to their owners, by `torch.distributed`. Members choose their next rows while the owners step.
+Members, messages and the ledger are the shipped code. Three functions of the owner are copies that multiply on many threads, and the one that takes a cube root finds its eigenvectors in float32.
+On 32 sites of `gearbox`, a spread run scored 57.4 on 3.66 models, and the plain simulator 56.1 on 3.65.
+
+The machines had eight virtual cores, which make about 0.9 TFLOP/s together in bfloat16. The floor of a pass at 50M, with 2,944 rows and a machine for each member, is about 6 s. **It took 9.5 s at best.**
+
+| What was tried | Outcome |
+| --- | --- |
+| Eight OpenMP threads in each process | 20 s a pass at 10M. The machines are shared, and a sixth of them are three or four times as slow at any time, for minutes on end. In a benchmark the slowest of 46 made 135 GFLOP/s so, and 630 with eight processes |
+| Each thread takes an eighth of the rows, in one long task | Kept. A slow machine still held all the others up: 17 s a pass at 50M |
+| Idle cores spin, so that they wake sooner | Slower |
+| Blocks move from slow processes to quick ones | Kept: 12 s |
+| Members move to three spare machines, as if they had restarted | Kept: 9.5 s |
+| Pools are scored in 8 bits | Only 17% quicker, so dropped |
+
+We had guessed that a core makes 300 GFLOP/s, and that lock step would cost a fifth. We also lost a quarter of an hour since every process drew all sites' rows, to count their classes.
+A further run should let late members miss a pass, and give each block two owners, as real nodes do. Baselines at these sizes need a GPU: one epoch takes 2 core-hours at 10M and 50 at 50M. `experiments/size/central.py` is ready for one, but has never run on one.
+
+## Forecasts from a smaller copy
+
+`skerry forecast --smaller` takes a second task file, and holds it to the real plan's cells, budget, time and rows for each weight. skerry cannot narrow a model by itself, and a random share of the rows is no smaller task, so the user states the copy.
+It gives no interval, since the runs above are too few for one.
 
 ## On the shipped code
+
+These runs came first. `whole.shifts.width` is now `split.shift_cells`.
 
 ```sh
 python -m skerry.learning.simulate "task=gearbox sites=600 seed=811 budget=5 hours=72 train=false method=none align.dead=0.05 \
@@ -29,8 +86,7 @@ Without gossip the plan allows the passes only 3.1 models, for 3.8. Each figure 
 | **Chosen rows** | **97.40** | 667 | 2.88 |
 | Shifts of 4, ended after one round by [a false alarm](shifts.md#the-protocol) | 94.27 | 650 | 2.88 |
 
-A second run with shifts, after that was mended, was stopped for lack of time. **So the shipped code has not confirmed shifts, alone or with chosen rows.**
-The twin has, at 0.6M and on the seed that it was tuned on: with gradients and views rounded, neither scored 96.45, and both 98.07.
+In the twin, at 0.6M and on the seed that it was tuned on, neither scored 96.45, and both 98.07.
 
 ## Half the bytes
 
@@ -96,14 +152,12 @@ A pass of 33 members at 1.1M parameters and 128 rows takes 3.3 s on one core. A 
 
 No one part is the bottleneck. `whole.fits=false` drops the first. Over a third of a fit is a forward pass that only checks its rows, which could go. The coding is the shipped arithmetic, on matrices too small to keep a core busy.
 **So the simulator is still several times its floor.** A run takes about 45 core-minutes and 4.5 GB, of which 2.7 are members' error feedback. That would be 120 GB at 50M. Shifts would let resting cells drop theirs, as the twin's do.
-With `cache`, it saves the passes twenty times, and a stopped trial goes on as if every site had restarted. It does not spread over machines.
+With `cache`, it saves the passes twenty times, and a stopped trial goes on as if every site had restarted. With all of a site's rows, gradients take 55% of a pass, at about the processor's peak.
 
 ## What to do next
 
-1. Run `python -m experiments.size.twin experiments/size/large.txt` on a GPU. It has each idea by itself at 10M, both models, the baselines, and 50M.
-2. Build [shifts](shifts.md), which has been done since.
-3. Let the planner choose cells of about 16 when the bytes buy under 600 passes, and cut what a pass costs its owners and standbys. Then shrink the budget's fixed parts, which take 1.1 of 2.5 models.
-4. Steer the decay sooner. With few rows, the shipped rule left it at its least until a third of the passes were over. The twin's fixed decay of 5 gained 1.2 over one of 2 in the earlier study.
+1. On a GPU, run `experiments/size/central.py` for the baselines, and then `python -m experiments.size.twin experiments/size/large.txt`, which has each idea by itself at 10M, and 50M.
+2. Give a large model's members more time for their rows. At 50M the plan allows 23 s of a visit's 145, and leaves 15 of its hours for passes unused.
 
 ## Before: larger blocks (bug 122)
 
