@@ -57,7 +57,7 @@ CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in t
     "tasks/checks": 900,
     "tensors": 2200,
     "trainer": 5700,
-    "validation": 1900,
+    "validation": 1700,
     "verify": 2400,
     "whole": 2400,
     "workloads": 1800,

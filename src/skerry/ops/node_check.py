@@ -12,7 +12,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import in_process
 from skerry.errors import BadInput
 from skerry.fleet.bundle import LOCK_FILE, Bundle
-from skerry.fleet.state_owner import EARLIER_DIR, EVENTS_FILE
+from skerry.fleet.state_owner import EARLIER_DIR, EVENTS_FILE, KEPT_DIR
 from skerry.storage.sqlite import SqliteDisk
 
 _PROGRAMS = "skerry.daemon.supervisor", "skerry.trainer.jobs"
@@ -20,7 +20,7 @@ _PROGRAMS = "skerry.daemon.supervisor", "skerry.trainer.jobs"
 
 def check_node(bundle: Bundle) -> str:
     state = StateFolder(bundle.state_dir)
-    rewritten = [bundle.path / name for name in (LOCK_FILE, EVENTS_FILE, EARLIER_DIR)]
+    rewritten = [bundle.path / name for name in (LOCK_FILE, EVENTS_FILE, EARLIER_DIR, KEPT_DIR)]
     for path in (*rewritten, state.path, state.checkpoints, state.control_db, state.piece_db, state.trainer_lock):
         if path.exists() and not os.access(path, os.R_OK | os.W_OK):
             raise BadInput(f"this user may not write to {path}; give the whole bundle to the node's user with chown -R")
