@@ -26,6 +26,19 @@ to write a root stalled Adam.
   it on outputs that are off by a spread. That keeps SGD stable in any unit, and leaves the targets' weights as written.
 - **Each site checks its rows against the plan before its first step,** and otherwise fails with the column's name.
 
+## Figures
+
+Simulated fleets on seed 3, just before and after the change, in accuracy or R²:
+
+| Raw readings | Before | After |
+| --- | --- | --- |
+| A classifier in engineering units, 8 sites | 96.95 | 97.00 |
+| A classifier with one wild row, 8 sites | 95.72 | 95.72 |
+| A regression with a sensor that is stuck at one site, 4 sites with passes | 99.64 | 99.65 |
+| A forecast that is transposed with `.mT`, likewise | -2,288, without the trial of a real site | 99.82 |
+
+All 17 cases of `test_dirty_data.py` now come within 2 points of centralized training or need `target_range`. Two did not.
+
 ## Options, and wrong guesses
 
 - **Wrap every model.** It is the least code, but every raw task would need an edit, and no earlier file would fit.
@@ -40,6 +53,10 @@ to write a root stalled Adam.
   97.4, where a widened scale had given over 98. One limit of 0.3% now holds everywhere.
 - **Refuse any column that is mostly out of range.** With a code in 80% of the rows, the printed line then led to the same
   refusal again. Under a clamp, a code now counts once.
+- **Refuse a dead sensor under a clamp.** One that had died at all sites since last month then had no line to paste. A
+  constant is now only clamped, to the range that the parent knew.
+- **Print the targets' ranges apart from the features'.** One network for all signals then scored 96.6, and 99.5 once a
+  signal had one range on both sides.
 - **Send the observer quantiles.** With 48 rows to hide behind, 400 rows give the 12% quantile, and a column that is mostly
   zero gets no range at all. The mean of the 48 outermost readings has neither fault.
 - **Probe the model with the plan's scales.** Sites then refused their own model, and a made-up batch would lie a thousand

@@ -65,7 +65,7 @@ def test_the_first_site_of_a_rollout_is_healthy_and_keeps_no_state(project):
         ("generator=random), labels", "generator=random), labels + 1", "data", "label 6"),
         ("centres[labels] +", "centres[labels] / 0 +", "data", "NaN or infinity"),
         ("return _made_up_rows(2000, class_mix", ROW_1500_IS_NAN + "  #", "data", "row 1500"),
-        ("    return _made_up_rows(2000, class_mix", NORTH_LOGS_WATTS, "data", "far from the fleet's: feature 3 is"),
+        ("    return _made_up_rows(2000, class_mix", NORTH_LOGS_WATTS, "data", "most of feature 3 is out of range"),
         ("    class_mix = ", "    open('/no/such/data.csv')\n    class_mix = ", "data", "/no/such/data.csv"),
     ],
 )

@@ -173,10 +173,10 @@ def test_an_upgrade_step_in_mid_run_keeps_the_plan_or_is_refused(stored, table, 
 
 @pytest.mark.parametrize("stored", ["0.2.1", "0.3.0"], indirect=True)
 def test_a_run_of_an_earlier_release_is_not_refused_for_its_raw_readings(stored, monkeypatch):  # noqa: F811
-    def refuse(*_):
+    def refuse(*_, **__):
         raise BadInput("the readings are in raw units")
 
-    monkeypatch.setattr("skerry.ops.task_checks.is_better_unscaled", refuse)
+    monkeypatch.setattr("skerry.trainer.site_ranges.site_refusal", refuse)
     assert "training rows" in check_data(Bundle.open(stored / "training/bundles/sites/north"))
 
 

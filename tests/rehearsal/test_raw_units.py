@@ -2,8 +2,12 @@
 
 import pytest
 
+from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.tasks.model import describe_run
 from skerry.tensors.files import read_manifest
 from skerry.verify.verify import verify
+from tests.fleets import write_fleet
 from tests.rehearsal.rehearsals import Rehearsal, failed, statuses
 
 TASK = """
@@ -156,11 +160,20 @@ del heldout
 """
 
 
-def test_a_sensor_that_reads_zero_since_last_month_stops_no_other_node(tmp_path):
+@pytest.mark.parametrize(("stuck", "excluded"), [([3], ["site-3"]), (range(9), [])])
+def test_a_sensor_that_reads_zero_since_last_month_stops_no_node(tmp_path, stuck, excluded):
     (task := tmp_path / "task.py").write_text(TASK)
     (second := tmp_path / "second").mkdir()
     parent = next(Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256}).out.glob("sites/*/final.*"))
-    task.write_text(TASK + STUCK_SENSOR.format([3]))
+    task.write_text(TASK + STUCK_SENSOR.format(stuck))
+    if not excluded:  # `plan` refuses one that is dead everywhere, and prints the line that clamps it
+        training = {"init_from": str(parent)}
+        with pytest.raises(BadInput, match="If the sensor is dead") as refusal:
+            describe_run(load_fleet(write_fleet(second, 4, run={"task": str(task)}, training=training)))
+        line = str(refusal.value).rpartition("with: ")[2]
+        task.write_text(
+            f"{task.read_text()}\nimport skerry\nplain = build_model\ndef build_model():\n model = plain()\n {line}"
+        )
     child = Rehearsal(second, run={"task": str(task)}, training={"steps": 256, "init_from": str(parent)})
     manifest = read_manifest(child.out / "sites/site-3/final.safetensors")
-    assert [entry.site for entry in manifest.excluded] == ["site-3"] and not failed(child.out)
+    assert [entry.site for entry in manifest.excluded] == excluded and not failed(child.out)

@@ -152,7 +152,7 @@ CHANGES = {
     "a unit that is four times smaller": (lambda x, _: 4 * x, "the parent would misread it"),
     "a larger unit": (lambda x, _: x / 1000, "the parent would misread it"),
     "another zero": (lambda x, spread: x + 90 * spread, "the parent would misread it"),
-    "a stuck sensor": (lambda x, spread: 0 * x + x.mean() + 20 * spread, "a usual value for a dead sensor"),
+    "a stuck sensor": (lambda x, spread: 0 * x + x.mean() + 20 * spread, "If the sensor is dead"),
 }
 
 

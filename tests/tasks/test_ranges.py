@@ -191,13 +191,16 @@ def test_wider_ranges_keep_what_last_months_file_computes(tmp_path, before):
     torch.testing.assert_close(june(x), may(x), rtol=1e-4, atol=1e-2)
 
 
+def manifest_with(scales):
+    blank = dict.fromkeys(["parent", "bits"]) | dict.fromkeys(["plan", "initial_digest", "model_digest"], "")
+    return Manifest(run="may", contributors=(), excluded=(), scales=scales, **blank)
+
+
 def test_a_sensor_that_read_nothing_last_month_gets_its_scale_when_it_comes_alive(tmp_path, monkeypatch):
     _, may = planned(site_data=lambda site: (rows(0)[0] * torch.tensor([1, 1, 0]), rows(0)[1]))
     state, scales = fold(layout_of(may), state_of(may))
     save_file({name: torch.from_numpy(values) for name, values in state.items()}, path := tmp_path / "may.safetensors")
-    blank = dict.fromkeys(["parent", "bits"]) | dict.fromkeys(["plan", "initial_digest", "model_digest"], "")
-    manifest = Manifest(run="may", contributors=(), excluded=(), scales=scales, **blank)
-    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest)
+    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest_with(scales))
     task, june = planned(path)
     assert "new scale" in layout_of(june).inheritance.unlike and worst_r2(shipped(task, june)) > 0.97
 
@@ -222,6 +225,22 @@ def test_a_plain_parent_that_meets_far_values_goes_on_with_the_printed_line(tmp_
     final = shipped(task, june, data=spiked)
     assert worst_r2(final) > 0.97 and final(spiked(1)[0]).abs().max() < 5000
     assert final.state_dict().keys() == may.state_dict().keys()
+
+
+@pytest.mark.parametrize("build", [mlp, lambda: skerry.Standardized(mlp(), 3, 3)], ids=["plain", "counts"])
+def test_a_sensor_that_is_dead_at_all_sites_since_last_month_trains_with_the_printed_line(tmp_path, monkeypatch, build):
+    def dead(seed):
+        return rows(seed)[0] * torch.tensor([1, 1, 0]), rows(seed)[1]
+
+    task, may = planned(build_model=build)
+    scales = fold(layout_of(may), state_of(may))[1]
+    save_file((may := shipped(task, may)).state_dict(), path := tmp_path / "may.safetensors")
+    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest_with(scales))
+    task, june = planned(**mended(parent=path, build_model=build, site_data=lambda site: dead(site.index)))
+    assert not site_refusal(june, task.meaning, sampled(task.site_data(SITES[1])), "a")
+    torch.testing.assert_close(june(rows(1)[0]), may(rows(1)[0]), rtol=1e-4, atol=1e-2)
+    x, y = dead(99)
+    assert ((shipped(task, june, data=dead)(x) - y).square().mean(0) / y.var(0))[:, :2].max() < 0.03
 
 
 @pytest.mark.parametrize("ranges", [[], [(1, 1)], [(5, 0)], (0, 25), [(0, float("inf"))], "wind"], ids=str)

@@ -61,7 +61,7 @@ def build_optimizer(parameters):
 """,
     "wild readings": """
 def rows(x, y):
-    x[::40, 2] = 999999
+    x[:2, 2] = 999999  # more would need stated ranges
     return x, y
 """,
     "shuffled stream": """

@@ -296,6 +296,11 @@ def test_another_loss_is_refused_and_the_passes_use_it_once_it_is_stated(lone, t
         shutil.rmtree(tmp_path / "sites")
         more = f"from {__name__} import OTHER_LOSSES\nloss = OTHER_LOSSES[{name!r}][1]\n" + stating("Other()")
         site = lone(rows, more)
+    if name == "absolute errors":  # whose units the task's squared error would take out wrongly
+        with pytest.raises(BadInput, match=r"unlike units.*nn.L1Loss\(\)"):
+            train(site, backward=by(loss), loss=loss)
+        shutil.rmtree(tmp_path / "sites")
+        site = lone(rows, "import torch\nloss = torch.nn.L1Loss()\n")
     assert site.last() is None
     run, _ = train(site, backward=by(loss), loss=loss)
     assert run._source.gradients().objective.own_loss is loss and not site.statuses[-1].problem

@@ -9,6 +9,7 @@ class Columns(Struct, frozen=True, array_like=True):
     axis: int  # counted from the end
     ranges: tuple[tuple[float, float], ...]
     far: tuple[int, ...] = ()  # the columns that have values far outside their range
+    constant: tuple[int, ...] = ()  # those that never vary
 
 
 class SiteRanges(Struct, frozen=True, array_like=True):

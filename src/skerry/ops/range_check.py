@@ -44,8 +44,7 @@ def _advice(plan: Plan, found: dict[int, SiteRanges], refused: list[int]) -> str
             "`plan` can read"
         )
     if {*refused} - {*far}:
-        is_wrapped = any(scaling.modules == ("features",) for scaling in plan.layout.scalings)
-        line = line_for(ranges, has_plain_parent=bool(plan.parent) and not is_wrapped)
+        line = line_for(ranges, plan.layout)
         covered = f"{len(found) - len(far):,} of the {len(plan.sites):,} sites"
         advice.append(f"Add the ranges of {covered} to the task, and provision again. {line}")
     return ". ".join(advice)

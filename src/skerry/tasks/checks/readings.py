@@ -15,7 +15,7 @@ from skerry.formats.ranges import UNSUITED
 from skerry.tasks.checks.units import converting_refusal, loss_problem
 from skerry.tasks.conversion import converted_for, scalers_of
 from skerry.tasks.objective import Objective, line_up
-from skerry.tasks.ranges.advice import line_for, ranges_in
+from skerry.tasks.ranges.advice import has_plain_parent, line_for, ranges_in
 from skerry.tasks.ranges.measuring import (
     FINEST,
     WIDEST,
@@ -58,7 +58,7 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
         distances, known = np.abs(rows - centre) / spread, np.isfinite(rows).sum(0)
         for column in np.flatnonzero((distances > limit).sum(0) > MOST * known):
             levels = np.unique(distances[np.isfinite(distances[:, column]), column])
-            if not isinstance(place, Clamp) or (levels > limit).mean() > MOST:  # a clamp takes a dead sensor's code
+            if not isinstance(place, Clamp) or (levels > limit).sum() > max(1, MOST * len(levels)):  # or it is dead
                 return f"most of {_name(place, column)} is out of range"
         (mean, own), size = moments(rows), np.hypot(centre, spread)
         is_small = (SMALLER_UNIT * np.hypot(mean, own) < size) & ~(np.abs(rows) * SMALLER_UNIT / 3 > size).any(0)
@@ -126,7 +126,8 @@ def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any],
             return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
         return BadInput(
             f"init_from: by the parent's scales, {problem}, so the parent would misread it. Convert it to the unit "
-            "that the parent knew, fill in a usual value for a dead sensor, or train a new model without init_from."
+            "that the parent knew, or train a new model without init_from. If the sensor is dead and reads a constant, "
+            f"clamp it. {_remedy(model, objective, batches)}"
         )
     if problem := _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches):
         return BadInput(
@@ -216,11 +217,10 @@ def _targets_problem(model: nn.Module, objective: Objective, batches: Sequence[A
 
 
 def _remedy(model: nn.Module, objective: Objective, batches: Sequence[Any], *, wraps: bool = False) -> str:
-    has_plain_parent = _has_parent(model) and not isinstance(model, Standardized)
-    if has_plain_parent and wraps:
+    if (is_plain := has_plain_parent(converted_for(model))) and wraps:
         return "provision where the rows can be read, or train a new model in skerry.Standardized (docs/models.md)."
-    line = line_for(found := ranges_in(objective, batches), has_plain_parent=has_plain_parent)
-    if objective.own_loss and found.targets and not has_plain_parent:
+    line = line_for(found := ranges_in(objective, batches), converted_for(model))
+    if objective.own_loss and found.targets and not is_plain:
         return f"Your loss will get standardised targets, so take out of it any constant in their units. {line}"
     return line
 

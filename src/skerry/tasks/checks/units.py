@@ -62,7 +62,8 @@ def loss_problem(model: nn.Module, objective: Objective, batch: Any) -> str | No
         sizes = ", ".join(f"{each:.3g}" for each in spreads[:16].tolist()) + ", ..." * (len(spreads) > 16)
         return (
             "the targets have unlike units, so the loss all but ignores some. Make it one of torch's in the task, such "
-            f"as loss = nn.MSELoss(), which skerry balances, or divide the errors by their spreads: [{sizes}]"
+            f"as loss = nn.MSELoss() or nn.L1Loss(), which skerry balances, "
+            f"or divide the errors by their spreads: [{sizes}]"
         )
     if not 1 / OUT_OF_SCALE < (slopes.sum() or 1) < OUT_OF_SCALE:
         return (

@@ -9,6 +9,7 @@ import numpy as np
 import torch
 
 from skerry.data.devices import tolerated
+from skerry.formats.layout import Layout
 from skerry.formats.ranges import Columns, SiteRanges
 from skerry.tasks.objective import Objective
 from skerry.tasks.ranges.measuring import as_rows, moments
@@ -17,6 +18,7 @@ from skerry.tasks.scaling.standardized import MARGIN, SPREADS
 
 OUTERMOST = 0.001  # of a column's readings at each end, or else a large sample would give a wide range
 WIDER = 4.0  # or narrower than a target's range, at most, for a feature's to stand in
+DEAD_SPREADS = 3.0  # of its parent's, to each side
 MOST_COLUMNS = 256  # of more, all get one range
 STEPS = 8  # of the grid that a range is rounded out to, at least and within a factor of 2.5
 
@@ -55,7 +57,8 @@ def _columns(tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: b
     low, high = np.array(pairs).T
     far = np.abs(rows - (low + high) / 2) > (0.5 + MARGIN) * (high - low)
     far &= are_clamped
-    return Columns(axis, tuple(pairs), tuple(np.flatnonzero(far.any(0)).tolist()))
+    marked = (tuple(np.flatnonzero(each).tolist()) for each in (far.any(0), moments(usual)[1] == 0))
+    return Columns(axis, tuple(pairs), *marked)
 
 
 def _rounded_out(low: float, high: float) -> tuple[float, float]:
@@ -83,20 +86,39 @@ def pooled(sites: Sequence[SiteRanges]) -> tuple[SiteRanges, list[int]]:
         ends = np.array([each.ranges for each in near])
         pairs = zip(ends[:, :, 0].min(0).tolist(), ends[:, :, 1].max(0).tolist(), strict=True) if near else ()
         far = tuple(sorted({column for each in near for column in each.far}))
-        parts.append(Columns(near[0].axis, tuple(pairs), far) if near else None)
+        constant = tuple(at for at in (near[0].constant if near else ()) if all(at in each.constant for each in near))
+        parts.append(Columns(near[0].axis, tuple(pairs), far, constant) if near else None)
     return SiteRanges(parts[0], parts[1]), sorted(left_out)
 
 
-def line_for(found: SiteRanges, *, has_plain_parent: bool = False) -> str:
-    """The advice that ends a refusal."""
-    features, targets = found.features, None if has_plain_parent else found.targets
+def has_plain_parent(layout: Layout | None) -> bool:
+    """Whose file would not fit a `Standardized`."""
+    return bool(layout and layout.inherited and all(each.modules != ("features",) for each in layout.scalings))
+
+
+def line_for(found: SiteRanges, layout: Layout | None = None) -> str:
+    """The advice that ends a refusal in a run with this layout."""
+    features, targets = found.features, None if has_plain_parent(layout) else found.targets
+    for scaling in layout.scalings if layout and layout.inherited else ():
+        if features and scaling.given and not (scaling.outputs or scaling.size % len(features.ranges)):
+            features = _with_dead_sensors(features, scaling.given)
     targets = _like_features(targets, features) if targets and features else targets
     arguments = [_argument("features", "axis", features) if features else "features=[(low, high), ...]"]
     arguments += [_argument("targets", "target_axis", targets)] if targets else []
     far = features.far[:8] if features else ()
     note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range. "
-    wrapper = "clamped" if has_plain_parent else "Standardized"
+    wrapper = "clamped" if has_plain_parent(layout) else "Standardized"
     return f"{note * bool(far)}End build_model with: return skerry.{wrapper}(model, {', '.join(arguments)})"
+
+
+def _with_dead_sensors(features: Columns, given: Sequence[Sequence[float]]) -> Columns:
+    """A constant that the parent would misread keeps the range that it knew, so the sensor is read once it is back."""
+    ranges = list(features.ranges)
+    for at in features.constant:
+        mean, spread = given[0][at], given[1][at]
+        if abs(ranges[at][0] - mean) > DEAD_SPREADS * spread:
+            ranges[at] = _rounded_out(mean - DEAD_SPREADS * spread, mean + DEAD_SPREADS * spread)
+    return Columns(features.axis, tuple(ranges), features.far)
 
 
 def _like_features(targets: Columns, features: Columns) -> Columns:

@@ -58,6 +58,8 @@ class Standardized(nn.Module):
     A task's `loss` is given `model` and standardised rows.
     """
 
+    model: nn.Module
+
     def __init__(
         self,
         model: nn.Module,
@@ -69,6 +71,7 @@ class Standardized(nn.Module):
         super().__init__()
         if max(axis, target_axis) >= 0:
             raise ValueError("count the axes from the end: -2 is that of the channels of a Conv1d")
+        model = model.model if isinstance(model, Standardized) else model  # a printed line replaces an earlier one
         self.clamp = nn.Identity() if isinstance(features, int) else Clamp(features, axis)
         self.features, self.model = Units(features, axis, are_targets=False), model
         self.targets = None if targets is None else Units(targets, target_axis, are_targets=True)
