@@ -179,7 +179,7 @@ def test_other_fleets_keep_the_usual_cells(asked):
 def test_many_sites_round_the_result_to_fewer_bits_and_a_small_budget_to_one_less():
     asked = [(600, 5, "whole"), (600, 2.5, "whole"), (600, 5, "sketch"), (96, 5, "whole")]
     plans = (plan_for(request(sites, models=models, turns=turns)) for sites, models, turns in asked)
-    assert [plan.align.sums.final_bits for plan in plans] == [6, 5, 8, 8]
+    assert [plan.align.sums.final_bits for plan in plans] == [6.5, 5.5, 8, 8]
 
 
 def test_cells_take_shifts_only_with_enough_cells_and_laps_and_no_parent():

@@ -33,7 +33,7 @@ class Split:
     few_turns: int = 12
     fewest_turns: int = 3  # in a lap: two would not pay for their hand-overs
     correction_bits: float = 6.0  # on a usual budget
-    whole_correction_bits: float = 4.0  # after whole passes among many sites. Their result has `FINAL_EXTRA_BITS` more
+    whole_correction_bits: float = 4.5  # after whole passes among many sites. Their result has `FINAL_EXTRA_BITS` more
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
     whole_gossip_share: float = 0.04  # in place of `gossip_share`, where whole passes follow
     visit_rows: int = 0  # the most that a member takes in a whole pass; 0 goes by the model's size
