@@ -211,8 +211,11 @@ def test_the_wait_for_a_baton_that_a_power_cut_has_dropped_is_named():
         fleet.run_for(5)
         for start in [trouble.crash(site, power_loss=True) for site in range(8)]:
             start()
-        fleet.run_for(90)
-        assert waits(fleet) == {"the passes to come to its cell, for the first time since it started"}
+        fleet.run_for(45)
+        assert not fleet.events("visit_revived")
+        while not fleet.events("visit_revived"):  # which comes at a random time
+            assert waits(fleet) == {"the passes to come to its cell, for the first time since it started"}
+            fleet.run_for(5)
         make_passes(fleet, 8)
         assert not waits(fleet)
 

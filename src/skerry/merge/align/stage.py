@@ -340,8 +340,9 @@ class Align:
         await race(own.run(), *(map(self._call_back, self.batons.current.dark) if own.turn.is_closing else ()))
 
     async def _call_back(self, cell: int) -> None:
-        """Runs until cancelled. A cell that has long been dark looks for news only rarely."""
+        """Runs until cancelled. A cell that has long been dark looks for news, and is probed, only rarely."""
         peers, site = self._context.peers, self._counterpart(cell)
+        peers.probe_again()
         while await until(lambda: not peers.is_up(site), peers.changed):
             await until(lambda: peers.is_up(site), peers.changed)
             await self.batons.look(site)
