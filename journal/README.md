@@ -673,6 +673,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The audit of the passes and the seal](audit-of-the-seal.md)
 - [Aligning spoiled a model whose `eval()` merges its adapters](bug-eval-merges-adapters.md)
 - [7,600 fresh seeds](fresh-seeds.md)
+- [Seeds and the audit, on the way to 0.14.0](recovery-for-0-14.md)
 - [128 real nodes through deaths and an outage](128-real-nodes.md)
 - [A test gave `finish` before all sites had their verdicts](bug-finish-before-all-verdicts.md)
 - [Tests started their run's clock before the sites could be ready](bug-tests-started-their-clock-too-soon.md)
