@@ -1,10 +1,13 @@
 """Work from before a mend is of use only where most of the training has followed it."""
 
 import pytest
+from msgspec.structs import replace
 
+from skerry.daemon.snapshot import TrainerStatus
 from skerry.formats.manifest import Contributor, Correction, Manifest
-from skerry.verify.task import task_checks
+from skerry.verify.task import loop_checks, task_checks
 from skerry.verify.use import flaw_checks
+from tests.ops.test_status import snapshot
 
 
 @pytest.mark.parametrize(
@@ -51,3 +54,12 @@ def test_an_average_that_sites_with_far_less_training_drag_down_fails_without_pa
         corrections=(Correction("", 1, 1, None, None),) * has_passes,
     )
     assert [(each.status, "of east had" in each.detail) for each in flaw_checks(manifest)] == [("failed", True)] * fails
+
+
+def test_one_task_is_not_vouched_for_if_unlisted_loops_differ():
+    def running(**programs):
+        return [replace(snapshot(site), trainer=TrainerStatus(program=each)) for site, each in programs.items()]
+
+    assert not loop_checks(running(north="a", east="a", west=""))
+    (check,) = loop_checks(running(north="a", east="a", west="b"))
+    assert (check.promise, check.status) == (1, "not checked") and check.detail.startswith("west: its own loop")

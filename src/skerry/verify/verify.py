@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.site_model import leftover_models, read_site_model
-from skerry.daemon.snapshot import Snapshot, other_programs, scorecard_of, speak_for_fleet, suspects_of, withheld_scores
+from skerry.daemon.snapshot import Snapshot, scorecard_of, speak_for_fleet, suspects_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SETTINGS_FILE, SITE_MODEL_FILE, SITES_DIR, Bundle, file_digest
 from skerry.fleet.state_owner import STATE_DIR
@@ -25,7 +25,7 @@ from skerry.verify.fetched import FetchedFolder
 from skerry.verify.findings import got_worse, not_judged
 from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
-from skerry.verify.task import UNRECORDED, task_checks
+from skerry.verify.task import UNRECORDED, loop_checks, task_checks
 from skerry.verify.units import as_averaged
 from skerry.verify.use import flaw_checks, notes, use_checks
 from skerry.verify.verdict import Check, Gaps, Kind, Verdict, except_for, judged, listed, unchecked, verdict_of
@@ -162,8 +162,8 @@ def _verify_fetched(folder: FetchedFolder, is_mend_accepted: bool) -> Verdict:
     scores = {each.site.site: each.score for each in reports if each.score}
     heldout = pooled_scores([*scores.values()]) if speak_for_fleet(plan, model.manifest, scores) else None
     checks += task_checks(model.manifest, folder.task(), is_mend_accepted=is_mend_accepted)
+    checks += loop_checks(snapshots.values())
     remarks = [UNRECORDED] * bool(folder.task() and not model.manifest.task)
-    remarks += [f"{site}: {problem}." for site, problem in other_programs(snapshots.values()).items()]
     return _verdict("fetched", checks, model, gaps, heldout, plan, reports, remarks)
 
 
