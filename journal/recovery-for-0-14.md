@@ -8,7 +8,7 @@ All of this ran on four cores of a machine whose load was between 35 and 100. A 
 | --- | --- | --- | --- | --- |
 | 0f90a37a, which is 0.13.0 | 61, 62 and 63 million | Eight mixes of options | 448 | `--seed 62000173 --healing` |
 | 01449f93 | 64, 65 and 66 million | Ten mixes, six of them with `--whole` | 347 | None |
-| 53488428 | 67, 68 and 69 million | The six with `--whole` | 181 | None |
+| 53488428 | 67, 68 and 69 million | The six with `--whole` | 215 | None |
 
 In the failing seed, 7 of 15 sites lose power, and `finish --quick` comes meanwhile. The average ships nine seconds before they return. That is a known issue.
 
