@@ -10,6 +10,8 @@ All of this ran on four cores of a machine whose load was between 35 and 100. A 
 | 01449f93 | 64, 65 and 66 million | Ten mixes, six of them with `--whole` | 347 | None |
 | 53488428 | 67, 68 and 69 million | The six with `--whole` | 215 | None |
 
+One more batch, `--seeds 63000030:63000060` on 0.13.0, was stopped after 15 minutes with a small share of a core, and is not counted.
+
 In the failing seed, 7 of 15 sites lose power, and `finish --quick` comes meanwhile. The average ships nine seconds before they return. That is a known issue.
 
 Another 88 seeds gave sites random flaws and amounts of training beside the usual faults, to try [the rules for such weights](last-resort-weights.md). All finished, and no average mixed weights with different flaws.
