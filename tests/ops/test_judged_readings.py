@@ -95,7 +95,7 @@ def test_the_observers_doctor_prints_ranges_for_rows_that_plan_cannot_read(proje
     for name in SITES:
         project.start(name)
     for name in SITES[1:]:
-        wait_until(lambda name=name: project.status(name)["trainer"]["steps"], "steps")
+        wait_until(lambda name=name: project.status(name).get("trainer", {}).get("steps"), "steps")
 
 
 FAULTS_AFTER_PROVISIONING = """
