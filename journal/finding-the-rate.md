@@ -70,7 +70,11 @@ So only the LSTM's gain is beyond doubt. The transformer leaves a plateau at a t
 
 ## Retreats and absent classes
 
-A second retreat left 2% of the rate. It now leaves 5%, and a third 1.7%. A small MLP on eight skewed sites, with an average of 92.7, retreats twice in the simulator and ends at 93.8. It had 94.1 before its second retreat, which came from overconfidence.
+A second retreat left 2% of the rate. It now leaves 5%, and a third 1.7%. We thought that this was why a small MLP on eight skewed sites ended 3 points short. But on real nodes it still ended at 91.2.
+
+The cause was that a retreat lowered the decay by the square of the rate's share. The model then grew overconfident, and retreated again or lost to its average. The decay now falls only as the rate does, except from a parent.
+In the simulator, on seed 5 and with AdamW before the passes, its withheld loss then ended at 0.15 for 0.29, and it shipped 94.3 in place of its average of 91.0.
+A fleet that overfits within its first twelfth still passes for one whose withheld rows are unlike, and gets no decay.
 
 Members are told which classes are mostly at absent sites. While any has under a quarter of its rows left, the decay is at its least. [An earlier trial](architectures.md#left-to-do) gained 0.3 to 1.7 points by that.
 

@@ -78,6 +78,7 @@ def test_a_classifier_gets_its_decay_without_any_overfitting(slope, case, decay)
     assert decay_of(paces(lambda _: slope, **case)) == pytest.approx(decay, rel=0.02)
 
 
-def test_a_second_retreat_keeps_a_third_of_the_rate():
-    rates = [Attempt(number, 0.0, 9).pace(PaceSettings(), 0.0, 0.05, 0.0).rate for number in range(4)]
-    assert rates == pytest.approx([1, 0.15, 0.05, 0.05 / 3])
+def test_a_second_retreat_keeps_a_third_of_the_rate_and_of_the_decay():
+    found = [Attempt(number, 0.0, 9).pace(PaceSettings(), 8.0, 0.05, 0.001) for number in range(4)]
+    assert [each.rate for each in found] == pytest.approx([1, 0.15, 0.05, 0.05 / 3])
+    assert [each.decay / each.rate for each in found] == pytest.approx([found[0].decay] * 4)

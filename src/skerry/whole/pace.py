@@ -48,7 +48,8 @@ class Attempt(Struct, frozen=True, array_like=True):
         done = (progress + share / 2 - self.start) / (1 - self.start)
         rate = first * max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
-        return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
+        decay *= boldness**2 if settings.has_parent else boldness  # a parent knows more than these rows can restore
+        return Pace(boldness * rate, min(0.5, decay * rate * min(share, 1 / FEWEST_VISITS) / area))
 
 
 def slope_of(growth: Losses) -> float | None:
