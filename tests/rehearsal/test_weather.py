@@ -7,7 +7,8 @@ from simulator.fleet import simulate
 from skerry.fleet.config import load_fleet
 from skerry.planning.planner import make_plan
 from skerry.tasks.model import describe_run
-from tests.rehearsal.rehearsals import Rehearsal, can_shape_links, failed
+from skerry.verify.verify import verify
+from tests.rehearsal.rehearsals import Rehearsal, can_shape_links, failed, skerry
 
 needs_kernel = pytest.mark.skipif(not can_shape_links(), reason="needs user namespaces, iproute2 and nftables")
 
@@ -39,8 +40,11 @@ def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tm
     fleet = {"sites": 7, "merge": {"align": bool(align_s)}}
     run = Rehearsal(tmp_path, [split, mute], ["--links", links], steady="faults_outlast_the_majority", **fleet)
     assert run.process.returncode == 0, run.process.stderr
-    if align_s:
-        assert run.summary["correction"]["best_pass"] > 0
+    if align_s:  # half of the weight is unheard, so the passes' model is kept aside, and `verify` says why
+        verdict = verify(run.out)
+        assert verdict.manifest.refused.best_pass > 0 and not run.summary["correction"]
+        assert "heard" in [each.name for each in verdict.use if each.status == "failed"]
+        assert "may_miss=0.1" in " ".join((said := skerry("verify", run.out)).stdout.split()) and said.returncode == 1
     assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
     healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))
     finished_early = [site.named("finished")[0]["time"] < healed_unix_s for site in run.record.sites]

@@ -1,5 +1,6 @@
 """What the seal makes of sites that are in the average, and then stay away."""
 
+import asyncio
 import copy
 import dataclasses
 
@@ -8,9 +9,10 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from simulator.plans import REGIONS
+from simulator.plans import REGIONS, Setting
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
+from skerry.formats.lineage import Form, Inheritance, Taught
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
 from skerry.merge.learner import Gossiped
@@ -231,3 +233,32 @@ def test_a_correction_that_most_of_the_weight_only_scored_ships_and_fails_verify
     manifest = fleet.finals[0].manifest
     failed = [each.name for each in use_checks(manifest, None, None, None, trusted=False) if each.status == "failed"]
     assert manifest.corrections and failed == ["heard"]
+
+
+@pytest.mark.parametrize("last_month", ["it contributed", "it left early"])
+def test_verify_fails_a_run_that_lacks_the_only_site_with_a_class_of_its_parent(monkeypatch, last_month):
+    """That site may be down or retired. Either way the others report that no row of its class judged."""
+    with monkeypatch.context() as first:
+        give_a_class_to(first, 4)
+        early = Meeting(weight_of(4), 0.1, encode_shares(np.eye(3)[2]))
+        first.setattr(StandInLearner, "gossiped", lambda *_: asyncio.sleep(0, Gossiped({4: early}, 1)))
+        first.setattr(Setting, "_planned", with_a_form)
+        with aligning(5, linger_s=600) as (fleet, trouble):
+            if last_month == "it left early":
+                trouble.crash(4)
+            contributors(fleet)
+    parent = fleet.finals[0].manifest
+    give_a_class_to(monkeypatch, None)
+    monkeypatch.setattr(Setting, "_planned", lambda setting: with_a_form(setting, parent))
+    with aligning(4) as (fleet, _):
+        contributors(fleet)
+    manifest = fleet.finals[0].manifest
+    checks = use_checks(manifest, None, None, None, trusted=False, card=manifest.scorecard)
+    assert [each.name for each in checks if each.status == "failed"] == ["classes"]
+
+
+def with_a_form(setting, parent=None, planned=Setting._planned):
+    """So the manifest records what the run has taught."""
+    plan = planned(setting)
+    layout = replace(plan.layout, form=Form(), inherited=Inheritance(taught=parent.taught if parent else Taught()))
+    return replace(plan, layout=layout, parent=parent and parent.run)

@@ -22,7 +22,9 @@ def sent_score(folder, monkeypatch, task, excluded=()):
     monkeypatch.setattr(scoring, "read_state", lambda _: task.build_model().state_dict())
     monkeypatch.setattr(scoring, "load_state", lambda *_: None)
     monkeypatch.setattr(
-        scoring, "read_manifest", lambda _: SimpleNamespace(contributors=(), corrections=(), excluded=excluded)
+        scoring,
+        "read_manifest",
+        lambda _: SimpleNamespace(contributors=(), is_average=True, average_digest=None, excluded=excluded),
     )
     bundle = Mock(state_dir=folder, stamp="run", **{"plan.training": TRAINING, "plan.seed": 0})
     bundle.name = SITE.name

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 Predicts = Literal["classes", "flags", "quantities", "other"]
 MAY_MISS = 0.1
+KNOWN_ROWS = 32  # in one run, from which a model is taken to have learned a class
 
 
 class Names(Struct, frozen=True, omit_defaults=True):

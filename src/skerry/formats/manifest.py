@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, UNNAMED, FleetMix, decode_shares
-from skerry.formats.lineage import Form, Taught
+from skerry.formats.lineage import KNOWN_ROWS, Form, Taught
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.task_version import TaskVersion
@@ -276,6 +276,12 @@ def _taught(mix: FleetMix, rows: int, before: Taught) -> Taught:
     )
 
 
+def _knowing(taught: Taught, classes: Sequence[int]) -> Taught:
+    """Gossip can teach a class that no contributor has. Later runs must check that one too."""
+    rows = [KNOWN_ROWS * (each in classes) for each in range(max(classes, default=-1) + 1)]
+    return replace(taught, rows=tuple(map(max, zip_longest(taught.rows, rows, fillvalue=0))))
+
+
 def final_manifest(
     plan: Plan, average: Manifest, seal: Seal | None = None, model_digest: str | None = None
 ) -> Manifest:
@@ -305,6 +311,7 @@ def final_manifest(
         is_falling=seal.is_falling,
         is_idle=seal.is_idle,
         unheard=seal.unheard,
+        taught=_knowing(average.taught, seal.unheard.classes if seal.unheard else ()),
         keeps_parent=seal.keeps_parent,
         withheld=with_exclusions(seal.withheld, excluded),
         judged_weight=seal.judged_weight,

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import BACK_TOO_LATE
+from skerry.formats.lineage import KNOWN_ROWS
 from skerry.formats.manifest import Manifest, is_outtrained
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
 from skerry.formats.scorecard import FEW, TOO_FEW_SITES, Scorecard, WithheldScores
@@ -23,7 +24,6 @@ from skerry.verify.wording import (
     notes_on_keeping,
 )
 
-KNOWN_ROWS = 32  # in one run, from which a model is taken to have learned a class
 RUINED_R2 = -100.0  # twice the squared error of a constant
 UNLIKE = "no site could score the parent, since the model has changed: {}"
 _FLAWS = {
