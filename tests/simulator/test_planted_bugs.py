@@ -110,7 +110,7 @@ def contribute_some_of_a_neighbours_model(patch):
 def take_the_average_as_final_on_a_timeout(patch):
     async def run(original, sealing, *args):
         with suppress(TimeoutError):
-            return await asyncio.wait_for(original(sealing, *args), 600)
+            return await asyncio.wait_for(original(sealing, *args), 6 * 3600)  # the others seal at the deadline
         return Seal(None, "it timed out")
 
     wrap(patch, Sealing, "run", run)
