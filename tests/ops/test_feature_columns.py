@@ -88,6 +88,8 @@ def test_the_odd_node_never_trains_and_the_others_do(project):
 )
 def test_files_that_provision_cannot_see(project, features, header, expected):
     use_files(project, features)
+    model = "skerry.Standardized(nn.Linear(3, 2), features=[(0, 100), (0, 2000), (0, 25)])"  # as unseen raw rows need
+    (task := project.folder / "task.py").write_text(task.read_text().replace("nn.Linear(3, 2)", model))
     project.provision()
     write_files(project, header)
     status = 0 if expected.startswith("200") else 1
