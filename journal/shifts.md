@@ -92,6 +92,7 @@ Short shifts cost more. With 14 laps and shifts of three, the same count gave 30
 
 **On real nodes,** 32 sites in eight cells made 650 passes of 624 planned on `tiny`, with 81 or 82 for each cell. They took one round of shifts, and then went wide. All ended with one model, within their budgets, and `verify` passed.
 In a second run, one cell was cut off for 20 s in its shift, two sites came back with old disks and one with an empty disk. The round waited and went on, and the fleet made 475 passes of 376 planned. It scored 91.5, where the calm run, on more bytes, scored 91.1.
-In the fault simulator, 27 seeds of random faults with shifts of two broke no promise.
+In the fault simulator, 53 seeds of random faults with shifts of two broke no promise.
+With 64 sites, 15% offline in spells of ten minutes and 5% dead, one run made 194 steps with shifts and 196 without. With shifts the visits took 7% longer and the passes 9% more bytes. Shifts of about four laps explain part of that, and no run in weather had 600 sites.
 
 **Tests.** `tests/merge/test_shifts.py` and `tests/simulator/test_shifts.py`.
