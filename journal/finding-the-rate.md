@@ -72,8 +72,11 @@ So only the LSTM's gain is beyond doubt. The transformer leaves a plateau at a t
 
 A second retreat left 2% of the rate. It now leaves 5%, and a third 1.7%. We thought that this was why a small MLP on eight skewed sites ended 3 points short. But on real nodes it still ended at 91.2.
 
-The cause was that a retreat lowered the decay by the square of the rate's share. The model then grew overconfident, and retreated again or lost to its average. The decay now falls only as the rate does, except from a parent.
+One cause was that a retreat lowered the decay by the square of the rate's share. The model then grew overconfident, and retreated again or lost to its average. The decay now falls only as the rate does, except from a parent.
 In the simulator, on seed 5 and with AdamW before the passes, its withheld loss then ended at 0.15 for 0.29, and it shipped 94.3 in place of its average of 91.0.
+
+**The real fleet, with a Lightning loop, still ends at 91.2, where 93.8 is within reach.** Its two cells have unlike classes, and its average is very confident. One step at 4% of the rate took the other cell's loss from 0.38 to 0.94.
+So it retreats twice within 14 passes, before it could learn to bear such steps. Judging harm only after some laps may mend that, and has not been tried.
 A fleet that overfits within its first twelfth still passes for one whose withheld rows are unlike, and gets no decay.
 
 Members are told which classes are mostly at absent sites. While any has under a quarter of its rows left, the decay is at its least. [An earlier trial](architectures.md#left-to-do) gained 0.3 to 1.7 points by that.

@@ -69,6 +69,11 @@ def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
     assert max(each.pace.rate for each in steerings[last:]) == SETTINGS.pace.caution
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="harm that would pass by itself brings retreats too")
+def test_a_swing_in_the_first_passes_does_not_cost_most_of_the_rate():
+    assert with_losses(lambda progress, _: 2.0 if progress < 0.05 else 0.2, average=1.0)[-1].attempt.number < 2
+
+
 def test_passes_that_only_learn_their_rows_by_heart_go_back_to_a_better_average():
     assert with_losses(lambda *_: 0.01, overfit=50, average=0.5)[-1].attempt.number
     assert not with_losses(lambda *_: 0.01, overfit=50, average=0.9)[-1].attempt.number
