@@ -1,7 +1,7 @@
 # The gap against the model's size (bugs 122 and 135)
 
 **Decision:** members [choose their rows](chosen-rows.md), cells work in [shifts](shifts.md), and matrices [stay whole](whole-matrices.md). The learning simulator is spread over machines from `experiments/size/spread`, outside the package.
-[The runs at 10M and 50M](#large-runs) are below. No GPU was to be had in nine tries. Both bugs stay open.
+[The runs at 10M and 50M](#large-runs) are below. No GPU was to be had in a dozen tries. Both bugs stay open.
 
 ## The problem
 
@@ -16,13 +16,19 @@ The 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, an
 ## Large runs
 
 All have 600 sites, seed 811, 5% dead, shifts and a least decay of 3. They ran on dc4d32a7, before the fleet found its own rate. The transformer labels each of four windows in a row, so it takes as many operations for a label as the MLP.
-None has ended yet. Larger tasks start far more slowly:
+None has ended yet. Larger tasks start far more slowly, also in centralized training, which then catches up. The rows with about 480 passes or steps all see 0.8 epochs:
 
-| Model | Labels in a visit | After about 100 passes |
-| --- | --- | --- |
-| MLP of 1.1M | 64 | 50, after 80 |
-| MLP of 9.7M | 2,304 | 42, after 90 |
-| MLP of 50M | 2,944 | 13 |
+| Model | Training | Labels in a visit | After 20% | 40% | 60% | 80% | Final |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| MLP of 1.1M | Centralized, 480 steps of Muon | As 32 members of 64 | 54.3 | 65.4 | 74.2 | 82.6 | 89.4 |
+| MLP of 9.7M | The same | As 32 members of 576 | 37.9 | 54.6 | 68.3 | 80.6 | 89.1 |
+| MLP of 1.1M | About 470 passes | 64 | 53.7 | 72.0 | | | |
+| MLP of 50M | About 450 passes | 2,944 | 13.4 | 31.2 | | | |
+| MLP of 1.1M | 801 passes | 64 | 67.8 | 77.3 | 84.9 | 92.9 | 97.78 |
+| MLP of 9.7M | About 950 passes | 2,304 | 64.0 | 82.9 | | | |
+| Transformer of 0.8M | Centralized, 8 epochs of Muon | | 79.4 | 84.5 | 88.3 | 91.4 | 94.5 |
+| Transformer of 0.8M | 703 passes | 256 | 58.9 | 70.5 | 75.8 | 83.8 | 90.67 |
+| Transformer of 9.7M | About 880 passes | 2,304 | 41.8 | 67.3 | | | |
 
 ## Small copies, with chosen rows and shifts
 
@@ -30,17 +36,18 @@ Each figure is one run at 600 sites with 5% dead, with the command in [the docs]
 
 | | No shifts | Shifts | Forgetting | With the rate and the decay |
 | --- | --- | --- | --- | --- |
-| `gearbox`, seed 701 | 98.46 | 98.86 | 1.25 | |
+| `gearbox`, seed 701 | 98.46 | 98.86 | 1.25 | 98.91 |
 | `narrow_gearbox` | 98.19 | 98.23 | 2.55, which ended them | 98.62 |
 | `wakes` | 96.85 | 97.10 | 1.07 | 97.13 |
-| `loads` | 96.90 | | | |
+| `loads` | 96.90 | 96.97 | 1.25 | |
 | `pumps`, balanced | 97.73 | 97.88 | 1.81, which ended them | |
 | `gearbox`, seed 811, from the initial weights, 1,024 rows a visit | | 98.83 | 1.33 | |
 | The same with 128 rows | 98.17 | 98.54 | 1.20 | 98.58, before the seal |
 | The same with 64 rows | 96.89 | 97.28 | 1.15 | |
 
-- Shifts gain 0.25 to 0.4 on the shipped arithmetic, and the bound on forgetting protects `narrow_gearbox`.
-- With chosen rows, an eighth of the planned rows costs only 0.3. A sixteenth costs 1.5.
+- Shifts gain 0.4 on `gearbox`, 0.25 on `wakes`, and little on the others. The bound on forgetting protects `narrow_gearbox`.
+- With chosen rows, an eighth of the planned rows costs only 0.3. A sixteenth costs 1.5, or 1.0 with a least decay of 3.
+- What long local training adds is still unmeasured. Training all 600 sites for 2,048 steps had not ended after five core-hours.
 - On 2.5 models with cells of 33, shifts left only 250 passes. `gearbox` scored 91.9, `wakes` 86.5 and `loads` 92.3. The planner has since [chosen smaller cells, and no shifts](shifts.md), for such budgets.
 
 ## Spreading a run
