@@ -47,7 +47,8 @@ One cell makes each pass. With 2,000 sites in cells of 32, the hours allowed 22 
 | Useful models | 1.33 | 2.09 | 2.34 | **2.98** | 3.36 |
 
 These are the planner's figures. No accuracy was measured with such cells. In the fault simulator, two calm cells of 96 made ten passes with all their members, in 209 s each where 222 were planned. Cells stop at 96, since a site then already has about 120 neighbours. At 5,000 sites the hours still bind: 1,352 passes have 1.65 useful models.
-At 200M parameters a member's own link binds, since a visit takes about eight minutes with any cells. 600 sites then get cells of 100, which make 324 passes for 360, with 3.4 useful models for 1.3.
+At 200M parameters a member's own link binds, since a visit takes about eight minutes with any cells. 600 sites make 360 passes with 1.3 useful models. With `cell_size = 96` they would make 324, with 3.4.
+The planner does not choose that by itself. When it tried large cells for few passes too, it gave a small model in a short run six cells and blocks of 256 by 256, which nobody has scored.
 
 With few bytes, smaller cells make more passes. We expected cells of 16 to win clearly on 2.5 models. In the runs above they made 454 passes for 253, and scored no better, since each pass had half the rows and the states took 0.34 models for 0.18.
 So the planner weighs passes against members, by exponents that were fitted by eye to [the study of size](size.md#half-the-bytes), and leaves the usual size unless another is 4% better. That gives cells of 24 there.

@@ -186,9 +186,3 @@ def test_cells_take_shifts_only_with_enough_cells_and_laps_and_no_parent():
     asked = [(600, {}), (600, {"models": 3}), (600, {"parent": "last-month"}), (200, {})]
     plans = (plan_for(request(sites, turns="whole", **changes)) for sites, changes in asked)
     assert [bool(plan.align.visits.shift_cells) for plan in plans] == [True, False, False, False]
-
-
-def test_a_model_too_large_for_many_passes_gets_larger_cells_and_not_smaller():
-    times = {"rate_bytes_s": 250_000, "duration_s": 72 * HOUR_S, "round_trip_s": 1.2}
-    plan = plan_for(request(600, [(5000, 5000)] * 8, turns="whole", **times))
-    assert plan.align.passes(len(plan.cells)) < 600 and len(plan.cells) < 18

@@ -22,7 +22,7 @@ FEW_PASSES, AMPLE_PASSES = 600, 1500  # at the second, doubling them gains half 
 SMALL_CELLS, LARGE_CELLS = (24, 20, 16), (48, 64, 96)
 MEMBERS_WORTH, CUT_WORTH = 0.6, 0.33  # of doubling a pass's members, and a gradient's directions, by that measure
 CLEARLY_BETTER = 1.04
-SPENT_SHARE = 0.65  # of the budget. Passes that spend less may be short of time
+SPENT_SHARE = 0.65  # of the budget. Many passes that spend less are short of time
 FROZEN_SHARE = 0.1  # of a model's values. Less is taken for buffers
 AMPLE_PASS_BYTES = 1.5 * LEAST_PASS_BYTES
 LEAN_SHARES = 0.4, 0.3, 0.25, 0.2, 0.15, 0.1  # of gossip
@@ -55,7 +55,7 @@ def _with_best_cells(request: PlanRequest, usual: Plan, plan_as_asked: Planner) 
     assert usual.align and usual.align.visits
     visits, best = usual.align.visits, usual
     is_hurried = visits.laps * visits.visit_bytes < SPENT_SHARE * request.usual_budget_bytes
-    for size in SMALL_CELLS * (visits.laps * len(usual.cells) < FEW_PASSES) + LARGE_CELLS * is_hurried:
+    for size in SMALL_CELLS if visits.laps * len(usual.cells) < FEW_PASSES else LARGE_CELLS * is_hurried:
         with suppress(BadInput):
             plan = plan_as_asked(replace(request, cell_size=size))
             best = plan if _merit(plan) > CLEARLY_BETTER * _merit(best) else best
