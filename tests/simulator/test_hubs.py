@@ -4,6 +4,7 @@ import pytest
 
 from simulator.plans import planned_passes
 from skerry.budget.meter import Purpose
+from skerry.formats.visits import cell_of
 from tests.simulator.telling import run_to
 from tests.simulator.test_standing_owners import outcome, site_at, standing
 
@@ -27,7 +28,8 @@ def test_a_hub_that_dies_at_any_moment_loses_no_step_and_no_gradient(moment):
         site_at(fleet, moment, 8)
         trouble.crash(HUB, power_loss=True)
         assert outcome(fleet) == (0, 0)
-        assert min(event.fields["members"] for event in fleet.events("visit_stepped")) >= 5
+        for fields in (event.fields for event in fleet.events("visit_stepped") if event.fields["number"] >= 8):
+            assert fields["members"] == len({*fleet.plan.cells[cell_of(fields["number"], 3)]} - {HUB})
 
 
 def test_a_hub_needs_no_trainer():

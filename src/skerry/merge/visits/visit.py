@@ -5,6 +5,7 @@ Every transfer is pulled, along a list of sites: an update comes from the member
 
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from itertools import count, filterfalse
 from statistics import median
 
@@ -144,6 +145,11 @@ class Visit:
                     if found:
                         return site, msgspec.msgpack.decode(found[0], type=list[int])
                 is_due.set()
+            # A stand-in says nothing if the owner was back in time to make the step.
+            with suppress(TimeoutError):
+                asked = self._context.peers.try_ask(owner, request, Fetched, self._calls.purpose)
+                if (late := await asyncio.wait_for(asked, self._calls.prompt_s)) and late.payloads:
+                    return owner, msgspec.msgpack.decode(late.payloads[0], type=list[int])
             return None
         finally:
             for task in asking:
