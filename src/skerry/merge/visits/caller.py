@@ -22,7 +22,7 @@ from skerry.formats.visits import LINK_SHARE, cell_of
 from skerry.merge.visits import absences, shifts
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
-from skerry.merge.visits.dealing import best_view, hubs_to_call, unusable_bytes
+from skerry.merge.visits.dealing import best_view, hubs_to_call, owed_bytes, unusable_bytes
 from skerry.merge.visits.seating import Dealer, with_missed_calls
 from skerry.merge.visits.setting import Setting
 from skerry.net.transport import Unreachable
@@ -176,7 +176,10 @@ async def _roster(
     course = absences.departed(course, baton.course)
     laps = course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
-    sizes = {site: _gradient_size(setting, site, able[site].spare_bytes, to_come) for site in readings}
+    owed = {site: round(owed_bytes(plan, 1 / len(baton.seats))) for site in chain(*baton.seats)}  # to a successor
+    sizes = {
+        site: _gradient_size(setting, site, able[site].spare_bytes - owed.get(site, 0), to_come) for site in readings
+    }
     senders = [site for site, size in sizes.items() if size]
     are_all_slow = 2 * sum(each.is_slow for each in able.values()) >= len(able)  # so a new owner would be no quicker
     fit = {site: each.spare_bytes for site, each in owners.items() if not each.cannot_own}
