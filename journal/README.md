@@ -98,6 +98,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Replaced |
 | [standing-owners](standing-owners.md) | Each lot of whole passes has a standing owner and a standby, so outages lose no steps | Current |
+| [waiting-and-repairs](waiting-and-repairs.md) | Whole passes make up their waits, and a large average waits instead of redoing work | Current |
 | [hubs](hubs.md) | Unmetered sites pass on the changes of whole passes, which halves the others' cost | Current |
 | [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
 | [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |

@@ -109,7 +109,7 @@ An independent tester struck real fleets of 8 and 12 sites on a crowded machine,
 | 15% churn, and two sites are gone for good | **71.7,** where 0.12.0 scored 68.0 | 20 on both |
 
 So a fault that heals can still cost accuracy. The third run reached the limit of 48 s on its passes, because waiting for owners counts against that limit.
-The simulator shows it too: five pauses of the owners leave 26 passes of 45, and on 0.12.0 they leave 18 of 37. It is a known issue.
+The simulator shows it too: five pauses of the owners leave 26 passes of 45, and on 0.12.0 they leave 18 of 37. That has [since been mended](waiting-and-repairs.md).
 
 ## Not tried
 
