@@ -48,7 +48,7 @@ Each figure is one run at 600 sites with 5% dead, with the command in [the docs]
 - Shifts gain 0.4 on `gearbox`, 0.25 on `wakes`, and little on the others. The bound on forgetting protects `narrow_gearbox`.
 - With chosen rows, an eighth of the planned rows costs only 0.3. A sixteenth costs 1.5, or 1.0 with a least decay of 3.
 - What long local training adds is still unmeasured. Training all 600 sites for 2,048 steps had not ended after five core-hours.
-- On 2.5 models with cells of 33, shifts left only 250 passes. `gearbox` scored 91.9, `wakes` 86.5 and `loads` 92.3. The planner has since [chosen smaller cells, and no shifts](shifts.md), for such budgets.
+- On 2.5 models with cells of 33, shifts left only 250 passes. `gearbox` scored 91.9, `wakes` 86.5 and `loads` 92.3. The planner has since [chosen smaller cells, and no shifts](shifts.md), for such budgets. On cc6056f9, with cells of 24 and 325 passes, `gearbox` scored 94.1 and `wakes` 87.9. So half the budget still costs 5 to 9 points.
 
 ## Spreading a run
 
