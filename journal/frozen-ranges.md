@@ -57,6 +57,8 @@ All 17 cases of `test_dirty_data.py` now come within 2 points of centralized tra
   constant is now only clamped, to the range that the parent knew.
 - **Print the targets' ranges apart from the features'.** One network for all signals then scored 96.6, and 99.5 once a
   signal had one range on both sides.
+- **Ask only whether most of a column is clamped.** A cold spell that put 30% of one under the clamp cost 6.7 points of R²
+  in silence. `plan` now refuses 3% and a site 10%, without counting spikes or the commonest value.
 - **Send the observer quantiles.** With 48 rows to hide behind, 400 rows give the 12% quantile, and a column that is mostly
   zero gets no range at all. The mean of the 48 outermost readings has neither fault.
 - **Probe the model with the plan's scales.** Sites then refused their own model, and a made-up batch would lie a thousand

@@ -421,3 +421,19 @@ def test_new_ranges_do_not_hide_readings_that_the_parent_would_misread(tmp_path)
     in_watts["site_data"] = lambda site: (rows(0)[0][:, -1, :2] * torch.tensor([1, 1000]), rows(0)[1][:, 0, :1])
     with pytest.raises(BadInput, match="the parent would misread it"):
         planned(path, **in_watts)
+
+
+def test_a_cold_spell_that_stated_ranges_would_clamp_is_refused_with_wider_ones():
+    def site_data(site):
+        x, y = rows(site.index)
+        x[::3, :, 2] -= 25
+        return x, y
+
+    def build_model():
+        return skerry.Standardized(mlp(), RANGES, RANGES)
+
+    task, model = planned(build_model=build_model)
+    cold = sampled(task_of(site_data=site_data).site_data(SITES[0]))
+    assert "much of feature 2 would be clamped" in str(site_refusal(model, task.meaning, cold, "a"))
+    task, model = planned(**mended(build_model=build_model, site_data=site_data))
+    assert model.clamp.limits[0, 2] < 656 and not site_refusal(model, task.meaning, cold, "a")

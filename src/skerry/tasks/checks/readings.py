@@ -37,6 +37,7 @@ from skerry.tasks.tracing.passes import floats_in, trial_pass
 from skerry.tensors.scales import is_identity
 
 MOST = 0.5  # of a column's rows
+CLAMPED_IN_FLEET, CLAMPED_AT_SITE = 0.03, 0.1  # likewise, of readings that are neither spikes nor a code
 SMALLER_UNIT = 100.0
 SPIKED_SHARE, LEAST_SPIKES = 0.003, 3  # of a column's rows, from which far values are refused
 SPIKED = "{} is far from its usual values in some rows. They train as they are, so state ranges that clamp them"
@@ -70,6 +71,20 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
     return None
 
 
+def _clamped_problem(met: Met, share: float) -> str | None:
+    """Whether the clamp would flatten real readings, as in a season that the ranges were not made for."""
+    for place, rows in met.items():
+        if isinstance(place, Clamp):
+            low, high = place.limits.flatten(1).double().cpu().numpy()
+            beyond = np.maximum(low - rows, rows - high) / (high - low)
+            is_clamped = (beyond > 0) & (beyond < SPIKE_SPREADS / 6) & ~Range.of(rows).far(rows)
+            for column in np.flatnonzero(is_clamped.mean(0) > share):
+                counts = np.unique(rows[is_clamped[:, column], column], return_counts=True)[1]
+                if counts.sum() - counts.max() > share * len(rows):
+                    return f"much of {_name(place, column)} would be clamped, since its range is too narrow"
+    return None
+
+
 def unplanned_problem(met: Met) -> str | None:
     """Whether a layer meets raw readings that no plan has seen. A few narrow columns may only describe the site."""
     for place, rows in met.items():
@@ -89,7 +104,8 @@ def site_refusal(
     """`model` is on the CPU, with the scales that the site trains on. Once it `has_begun`, the model is not judged."""
     problem = range_problem(met := met_in(model, objective, batches), counts_spikes=not has_begun)
     if not (problem or has_begun):
-        problem = unplanned_problem(met) or _layer_problem(model, objective, batches)
+        problem = _clamped_problem(met, CLAMPED_AT_SITE) or unplanned_problem(met)
+        problem = problem or _layer_problem(model, objective, batches)
         problem = problem or _targets_problem(model, objective, batches)
     if not problem:
         return None
@@ -129,6 +145,8 @@ def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any],
             "that the parent knew, or train a new model without init_from. If the sensor is dead and reads a constant, "
             f"clamp it. {_remedy(model, objective, batches)}"
         )
+    if problem := _clamped_problem(met, CLAMPED_IN_FLEET):
+        return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
     if problem := _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches):
         return BadInput(
             f"{task_name}: {problem}. {_OR_RAW} Otherwise: {_remedy(model, objective, batches, wraps=True)}"

@@ -96,8 +96,9 @@ def clamped(model: nn.Module, features: Ranges, axis: int = -1) -> nn.Module:
 
     It is for a model that goes on from a parent, whose file would not fit a wrapper.
     """
+    if _CLAMP not in vars(model):  # or else these ranges replace the earlier ones
+        model.register_forward_pre_hook(clamp_first_input, prepend=True)
     vars(model)[_CLAMP] = Clamp(features, axis)  # as a submodule, it would be a Sequential's last layer
-    model.register_forward_pre_hook(clamp_first_input, prepend=True)
     return model
 
 
