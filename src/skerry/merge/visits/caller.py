@@ -255,4 +255,6 @@ def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
     least_bytes_s = _least_bytes_s(able, planned_bytes_s)
     slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < least_bytes_s]
     unable = [site for site, each in able.items() if each.cannot_own]  # those that waited for one may seem slow too
-    return next((some for some in (sorted({*slow, *unable}), unable) if 2 * len(some) < len(able)), [])
+    sure = {site for site, each in able.items() if each.is_slow and 0 < each.best_bytes_s < least_bytes_s}
+    others = next((some for some in ({*slow, *unable}, {*unable}) if 2 * len(some) < len(able)), set())
+    return sorted(sure | others if len(sure | others) < len(able) else others)
