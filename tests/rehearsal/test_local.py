@@ -133,14 +133,15 @@ def test_bad_data_at_one_site_ends_the_rehearsal_with_its_message(tmp_path):
 
 
 def test_sites_that_are_slow_to_get_ready_are_given_longer(tmp_path):
-    """Only the first launch is slow at the other sites, so the survey of the first site cannot foresee it."""
+    """Only the first launch is slow at the other sites, so the survey, which comes before, cannot foresee it."""
     (tmp_path / "task.py").write_text(
         "import pathlib, time\n"
         "from skerry.tasks import tiny\n"
         "build_model = tiny.build_model\n"
         "def site_data(site):\n"
         "    been_here = pathlib.Path(__file__).with_name(site.name)\n"
-        "    if site.index and not been_here.exists():\n"
+        "    is_launched = (been_here.parent / 'out/plan.json').exists()\n"
+        "    if site.index and is_launched and not been_here.exists():\n"
         "        been_here.touch()\n"
         "        time.sleep(600)\n"
         "    return tiny.site_data(site)\n"
