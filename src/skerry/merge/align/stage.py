@@ -241,6 +241,8 @@ class Align:
     async def _leave(self) -> Baton:
         """If the site or too many others can pay for no more, or its turn is stuck."""
         trouble = steering.STUCK if self._is_stuck() else SHORT_OF_BYTES
+        if (own := self._own_rounds()) and own.log.end.passes:  # after a restart, its trainer has yet to be given them
+            await until(lambda: self.trainer.has_work, self.trainer.changed, timeout_s=self._context.patience_s)
         self._tasks.stop()
         for site in filter(self._context.peers.is_up, self._context.members) if self._is_stuck() else ():
             self._context.tasks.spawn(self.batons.look(site, is_warning=True))  # by now they look only rarely
