@@ -31,7 +31,7 @@ def test_a_program_trains_at_each_site_and_is_struck_by_faults_and_runs_to_its_e
     (folder / "loop.py").write_text(LOOP)
     command = shlex.join([sys.executable, str(folder / "loop.py")]) + " {index} {bundle}"
     kill = {"kind": "kill", "sites": [1], "at": "checkpoint", "lasts": "1s"}
-    run = Rehearsal(folder, [kill], ["--loop", command], sites=4)
+    run = Rehearsal(folder, [kill], ["--loop", command], "patient_clock 4", sites=4)
     assert run.process.returncode == 0, run.process.stderr
     assert run.summary["contributors"] == 4
     assert run.record.sites[1].named("resumed")
