@@ -76,9 +76,9 @@ def draw(count, shares):
     return torch.randn(count, 16) + 3 * (torch.arange(16) // 4 + 1 == labels[:, None]), labels
 
 
-def trained(model, rows, keeping, steps=STEPS):
+def trained(model, rows, keeping, steps=STEPS, **contract):
     vars(module := ModuleType("task")).update(__file__=None, build_model=lambda: model, site_data=lambda _: rows)
-    module.CONTRACT = skerry.Contract(skerry.Flags() if rows[1].is_floating_point() else skerry.Classes())
+    module.CONTRACT = skerry.Contract(skerry.Flags() if rows[1].is_floating_point() else skerry.Classes(), **contract)
     task, model = Task("task", module), copy.deepcopy(model).train()
     gradients = TaskGradients(task, model, task.site_data(SITE), SITE, keeping=keeping)
     recipe = Recipe(model, None, loss=task.meaning.loss, pretrained=True)
@@ -124,6 +124,19 @@ def test_a_fault_that_no_site_has_kept_rows_of_is_not_forgotten(last_month):
     parent, _ = last_month("classes")
     child = trained(parent, draw(30_000, THIS_MONTH), None)
     assert all(recalls(child, "classes")[[1, 3]] > recalls(parent, "classes")[[1, 3]] - 5)
+
+
+UNSTATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="kept rows contradict the new ones")
+
+
+@pytest.mark.parametrize("is_stated", [True, pytest.param(False, marks=UNSTATED)], ids=["stated", "unstated"])
+def test_a_month_in_which_two_faults_have_swapped_their_signs_is_learned(last_month, is_stated):
+    parent, keeping = last_month("classes")
+    torch.manual_seed(1)
+    swapped, (features, labels) = torch.tensor([0, 2, 1, 3, 4]), draw(4000, LAST_MONTH)
+    child = trained(parent, (features, swapped[labels]), keeping, earlier_rows=not is_stated)
+    features, labels = draw(2000, (0.5, 0.5, 0, 0))
+    assert (child(features).argmax(1) == swapped[labels]).float().mean() > 0.9
 
 
 @pytest.mark.parametrize("kind", ["classes", "flags of 0"])

@@ -93,7 +93,7 @@ class Keeping:
             with random_state_kept():
                 seed_random_state([0])
                 new, places, read, row_bytes = _sample(data, cut, task.meaning)
-                old, source = self._read(new, task, problems)
+                old, source = self._read(new, task, problems) if task.contract.earlier_rows else (None, None)
                 if old and len((old := _that_are_gone(old, data, read, task).thinned(row_bytes)).uses):
                     found = WithKept(
                         joined(data, old.columns, int(read[0])), _cut_with(cut, old, new, places, row_count(data))

@@ -116,6 +116,7 @@ class Contract:
         outputs: from what the model returns to the logits or quantities.
         weights: from patterns of parameters' names, in which * stands for any text, to their `Weights`.
         may_miss: the share of the fleet's rows whose sites may miss the end of the run before `verify` fails it.
+        earlier_rows: False drops the rows that sites have kept, once the same readings call for other outputs.
     """
 
     predicts: Classes | Flags | Quantities | Other | None = None
@@ -124,6 +125,7 @@ class Contract:
     outputs: Callable[[Any], Tensor] | None = None
     weights: Mapping[str, Weights] = field(default_factory=dict, hash=False)
     may_miss: float = MAY_MISS
+    earlier_rows: bool = True
 
     def __post_init__(self) -> None:
         if not isinstance(self.predicts, _Predictions | None):

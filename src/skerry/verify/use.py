@@ -31,6 +31,7 @@ _FLAWS = {
     "earlier_task": "they were trained on an earlier version of the task",
     "behind": "they had not caught up with the fleet's model",
 }
+_KEEP_IT = "Keep that model, or run again with Contract(earlier_rows=False) if earlier months' rows are out of date"
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
@@ -139,7 +140,7 @@ def _parent(
     found = (setbacks(card) or setbacks(replace(sealed or card, labels=card.labels))) if card else []
     line = describe_parent(withheld) if withheld and withheld.trails_parent is not None else ""
     if found or (withheld and withheld.trails_parent):
-        problem = f"it is clearly worse than {name}, which it started from: {'; '.join(found) or line}. Keep that model"
+        problem = f"it is clearly worse than {name}, which it started from: {'; '.join(found) or line}. {_KEEP_IT}"
         return judged(USE, "parent", [problem], line)
     if not line:
         return unchecked(USE, "parent", _why_not(withheld))
