@@ -62,10 +62,10 @@ def test_a_site_that_never_compared_its_raw_readings_contributes_nothing(tmp_pat
 
 def test_the_seal_knows_as_much_of_a_simulated_site_that_dies_as_of_a_real_one(monkeypatch):
     seen = []
-    monkeypatch.setattr("skerry.merge.seal.hearing.verdict", lambda *given: seen.extend(given[2]) or Verdict(True))
+    monkeypatch.setattr("skerry.merge.seal.hearing.verdict", lambda *given: seen.extend(given[2:]) or Verdict(True))
     figures(task="tests.learning.workloads.clusters", steps=32, budget=100, align=Aligning(most_passes=16, dead=0.2))
-    dead = next(each for each in seen if not each.has_scored)
-    assert dead.classes
+    stakes, turnout, *_ = seen
+    assert turnout.silent and all(stakes.sites[site].classes for site in turnout.silent)
 
 
 def test_sketches_beat_the_other_ways_to_spend_the_bytes():

@@ -102,14 +102,19 @@ def test_nor_does_an_owner_that_answers_but_has_no_quorum_to_release_its_bytes()
         assert has_all_steps(fleet)
 
 
-def test_nor_does_a_cell_whose_trainers_never_come_back():
+@pytest.mark.parametrize("may_miss", [0.5, 0.1], ids=["the task allows for it", "it is awaited until the deadline"])
+def test_nor_does_a_cell_whose_trainers_never_come_back(monkeypatch, may_miss):
+    monkeypatch.setattr("skerry.formats.plan.MAY_MISS", may_miss)
     with visiting() as (fleet, trouble):
         members = fleet.topology.members(site_at(fleet, "visit_stepped"))
         for site in members:
             trouble.break_trainer(site)
         lose_power(trouble, members, for_s=0)
-        assert fleet.run_until(lambda: fleet.finals, fleet.plan.align.duration_s)
-        assert fleet.finals[0].manifest.corrections
+        until_deadline_s = fleet.plan.duration_s - fleet.now_s + 60
+        assert fleet.run_until(
+            lambda: fleet.finals, fleet.plan.align.duration_s if may_miss > 0.1 else until_deadline_s
+        )
+        assert fleet.finals[0].manifest.corrections and bool(fleet.finals[0].manifest.unheard) == (may_miss == 0.1)
 
 
 def test_steps_that_are_lost_between_two_regions_are_not_stated_as_passes():

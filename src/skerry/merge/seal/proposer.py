@@ -191,6 +191,7 @@ class Proposer:
                 return found
             has_all = found.weight + found.declined >= self._total_weight and not state.pending
             is_mending = bool(state.pending or state.unread or is_ailing)
+            is_mending &= not (verdict.ships and verdict.unheard)  # only what `verify` says is at stake, not the passes
             is_settled = verdict.ships and not verdict.unheard
             is_needed = bool(candidate and verdict.is_open and (is_mending or not (has_all or is_settled)))
             if is_held and not (is_needed or early_s > 0) and not (candidate and state.working):
