@@ -53,11 +53,11 @@ def site_data(site):
 
 
 @pytest.mark.parametrize("lost", [0, 1])
-def test_a_site_that_never_compared_its_raw_readings_contributes_nothing(tmp_path, lost):
+def test_a_site_with_raw_readings_contributes_although_it_never_met_a_peer(tmp_path, lost):
     (task := tmp_path / "raw.py").write_text(RAW_TASK)
     with Fleet(set_up(Trial(str(task), 4, steps=96, gossip=20, faults=Faults(lost=lost)))) as fleet:
         train(fleet)
-        assert fleet.each_site(lambda site: site.mixer.may_contribute) == [not lost] * 4
+        assert fleet.each_site(lambda site: site.mixer.may_contribute) == [True] * 4
 
 
 def test_the_seal_knows_as_much_of_a_simulated_site_that_dies_as_of_a_real_one(monkeypatch):

@@ -213,7 +213,7 @@ def spiked(seed):
 
 def test_far_values_are_refused_and_cost_the_other_rows_nothing_with_the_printed_line():
     hooks = {"site_data": lambda site: spiked(site.index)}
-    with pytest.raises(BadInput, match=r"feature 0 has far values.*If they are real, widen the range"):
+    with pytest.raises(BadInput, match=r"feature 0 has far values.*If they are real, widen the range to \("):
         planned(**hooks)
     assert worst_r2(shipped(*planned(**mended(**hooks)), data=spiked)) > 0.97
 
@@ -437,3 +437,18 @@ def test_a_cold_spell_that_stated_ranges_would_clamp_is_refused_with_wider_ones(
     assert "much of feature 2 would be clamped" in str(site_refusal(model, task.meaning, cold, "a"))
     task, model = planned(**mended(build_model=build_model, site_data=site_data))
     assert model.clamp.limits[0, 2] < 656 and not site_refusal(model, task.meaning, cold, "a")
+
+
+def test_a_quiet_column_that_comes_alive_after_a_plain_parent_is_refused_by_no_site(tmp_path, monkeypatch):
+    def site_data(site):
+        x, y = rows(site.index)
+        x[::3, :, 2] += 1000
+        return x, y
+
+    task, may = planned()
+    scales = fold(layout_of(may), state_of(may))[1]
+    save_file(shipped(task, may).state_dict(), path := tmp_path / "may.safetensors")
+    monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest_with(scales))
+    task, june = planned(path, site_data=site_data)
+    assert "new scale" in layout_of(june).inheritance.unlike
+    assert not site_refusal(june, task.meaning, sampled(task.site_data(SITES[1])), "a")

@@ -47,4 +47,7 @@ def _advice(plan: Plan, found: dict[int, SiteRanges], refused: list[int]) -> str
         line = line_for(ranges, plan.layout)
         covered = f"{len(found) - len(far):,} of the {len(plan.sites):,} sites"
         advice.append(f"Add the ranges of {covered} to the task, and provision again. {line}")
+    if far:
+        line = line_for(pooled(list(found.values()), covers_far=True)[0], plan.layout)
+        advice.insert(2, f"If those are right, these ranges cover them too. {line}")
     return ". ".join(advice)

@@ -132,7 +132,7 @@ def _with_scales(
     )
     layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
     if parent and not is_unlike and any(has_new_scale(x, parent.news_in(layout, x)) for x in layout.scalings):
-        unlike = "a column that the parent knew only as a constant has a new scale"
+        unlike = "a column that the parent knew only at rest has a new scale"
         layout = replace(layout, inherited=replace(layout.inheritance, unlike=unlike))
     return layout, sample
 

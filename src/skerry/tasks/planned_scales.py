@@ -1,5 +1,6 @@
 """Chooses the scales that a plan freezes, from the rows that can be read where it is made."""
 
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
@@ -22,9 +23,17 @@ from skerry.tasks.scaling.standardized import Units, clamps_in
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales, is_identity
 
+ALIVE = 16.0  # times wider, for a column that still holds the parent's readings
 STALE = 8.0  # times wider or narrower
 
+FAR_SITES = (
+    "%d of the %d sites that were read are far from the others, and will not train. If their readings are right, "
+    "state ranges that cover all sites: see docs/models.md."
+)
+
 Sample = list[Any]
+
+log = logging.getLogger(__name__)
 
 
 def samples(task: Task, sources: Iterable[Callable[[], Data | None]]) -> Iterator[Sample]:
@@ -51,6 +60,8 @@ def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scal
     is_near = np.ones(len(found), bool)
     for layer in set.intersection(*({*met} for _, met in found)) if found else ():
         is_near &= are_near(np.array([moments(without_far(met[layer])) for _, met in found]))
+    if 0 < (far := int((~is_near).sum())) < len(found):
+        log.warning(FAR_SITES, far, len(found))
     found = [each for each, counts in zip(found, is_near, strict=True) if counts] or found
     scales = {
         name: tuple(map(tuple, each.tolist())) for name, each in _pooled(model, [met for _, met in found]).items()
@@ -93,7 +104,7 @@ def has_new_scale(scaling: Scaling, new: Sequence[int]) -> bool:
 def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool) -> Scaling:
     """The weights that a layer is `given` keep their scales. Only its `new` columns take measured ones.
 
-    So does a column that no longer fits, if the parent only knew it as a constant, or if the run `is_unlike` its
+    So does a column that no longer fits, if the parent only knew it at rest, or if the run `is_unlike` its
     parent, as when a sensor has taken another's place.
     """
     scaling = replace(scaling, given=given.get(scaling.name, ()), is_measured=scaling.name in measured)
@@ -102,5 +113,7 @@ def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int]
     scales, before = np.array(measured[scaling.name]), np.array(scaling.given or [[0.0], [1.0]])
     is_stale = (np.hypot(scales[0] - before[0], scales[1]) > STALE * before[1]) | (STALE * scales[1] < before[1])
     is_stale &= is_unlike | ((before[1] == 1) & (not is_identity(before)))
+    if scaling.modules not in (("features",), ("targets",)):  # whose stated ranges may be of any width
+        is_stale |= (scales[1] > ALIVE * before[1]) & (np.abs(scales[0] - before[0]) < 2 * scales[1])
     scales = np.where(np.isin(np.arange(scaling.size), new) | is_stale, scales, before) if scaling.given else scales
     return scaling if (scales == before).all() else replace(scaling, planned=tuple(map(tuple, scales.tolist())))

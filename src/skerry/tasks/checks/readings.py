@@ -137,7 +137,7 @@ def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any],
                 f"{task_name}: {_name(scaler, column)} varies only in digits that float32 cannot hold. Subtract "
                 "its offset in site_data, the same one at all sites."
             )
-    if problem := range_problem(met):
+    if problem := range_problem(met, counts_spikes=True):
         if not _has_parent(model) or range_problem({x: rows for x, rows in met.items() if isinstance(x, Clamp)}):
             return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
         return BadInput(
@@ -237,7 +237,9 @@ def _targets_problem(model: nn.Module, objective: Objective, batches: Sequence[A
 def _remedy(model: nn.Module, objective: Objective, batches: Sequence[Any], *, wraps: bool = False) -> str:
     if (is_plain := has_plain_parent(converted_for(model))) and wraps:
         return "provision where the rows can be read, or train a new model in skerry.Standardized (docs/models.md)."
-    line = line_for(found := ranges_in(objective, batches), converted_for(model))
+    line = line_for(
+        found := ranges_in(objective, batches), converted_for(model), ranges_in(objective, batches, covers_far=True)
+    )
     if objective.own_loss and found.targets and not is_plain:
         return f"Your loss will get standardised targets, so take out of it any constant in their units. {line}"
     return line

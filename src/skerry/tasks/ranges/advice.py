@@ -23,19 +23,23 @@ MOST_COLUMNS = 256  # of more, all get one range
 STEPS = 8  # of the grid that a range is rounded out to, at least and within a factor of 2.5
 
 
-def ranges_in(objective: Objective, batches: Sequence[Any], least_rows: int = 1) -> SiteRanges:
+def ranges_in(
+    objective: Objective, batches: Sequence[Any], least_rows: int = 1, *, covers_far: bool = False
+) -> SiteRanges:
     """Of the first input and of the targets. An end goes by the mean of the `least_rows` outermost readings."""
     features = targets = None
     with tolerated():
         parts = [objective.parts(batch) for batch in batches]
-        features = _columns([each.features for each in parts], least_rows, are_clamped=True)
+        features = _columns([each.features for each in parts], least_rows, are_clamped=True, covers_far=covers_far)
         if objective.kind not in ("classes", "flags"):
             wanted = [each.targets[:, None] if each.targets.ndim == 1 else each.targets for each in parts]
             targets = _columns(wanted, least_rows, are_clamped=False)
     return SiteRanges(features, targets)
 
 
-def _columns(tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: bool) -> Columns | None:
+def _columns(
+    tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: bool, covers_far: bool = False
+) -> Columns | None:
     """The signals lie along the axis on which the readings' sizes differ most."""
     if not tensors[0].is_floating_point() or tensors[0].ndim < 2:
         return None
@@ -44,7 +48,7 @@ def _columns(tensors: Sequence[torch.Tensor], least_rows: int, *, are_clamped: b
     axis = max(axes, key=lambda axis: float(sizes.var(axis, correction=0).mean()), default=-1)
     size = tensors[0].shape[axis] if axes and tensors[0].shape[axis] <= MOST_COLUMNS else 1
     rows = np.concatenate([as_rows(each, axis, size) for each in tensors])
-    far = Range.of(rows).far(rows) & are_clamped
+    far = Range.of(rows).far(rows) & (are_clamped and not covers_far)
     if len(rows) < 2 * least_rows:
         return None
     usual, outermost = np.where(far, np.nan, rows), max(least_rows, round(OUTERMOST * len(rows)))
@@ -69,7 +73,7 @@ def _rounded_out(low: float, high: float) -> tuple[float, float]:
     return float(f"{first * step:.12g}"), float(f"{last * step:.12g}")
 
 
-def pooled(sites: Sequence[SiteRanges]) -> tuple[SiteRanges, list[int]]:
+def pooled(sites: Sequence[SiteRanges], *, covers_far: bool = False) -> tuple[SiteRanges, list[int]]:
     """Ranges that cover all sites but those that are far from the rest, and the places of those."""
     left_out, parts = set[int](), list[Columns | None]()
     both = [each.features for each in sites], [each.targets for each in sites]
@@ -78,7 +82,7 @@ def pooled(sites: Sequence[SiteRanges]) -> tuple[SiteRanges, list[int]]:
         {at: x for at, x in enumerate(part) if x and (x.axis, len(x.ranges)) == form[0][0]}
         for part, form in zip(both, forms, strict=True)
     ]
-    for part in filter(None, alike):
+    for part in () if covers_far else filter(None, alike):
         is_near = are_near(np.array([moments(np.array(each.ranges).T) for each in part.values()]))
         left_out |= {at for at, counts in zip(part, is_near, strict=True) if not counts}
     for part in alike:
@@ -96,7 +100,7 @@ def has_plain_parent(layout: Layout | None) -> bool:
     return bool(layout and layout.inherited and all(each.modules != ("features",) for each in layout.scalings))
 
 
-def line_for(found: SiteRanges, layout: Layout | None = None) -> str:
+def line_for(found: SiteRanges, layout: Layout | None = None, covering: SiteRanges | None = None) -> str:
     """The advice that ends a refusal in a run with this layout."""
     features, targets = found.features, None if has_plain_parent(layout) else found.targets
     for scaling in layout.scalings if layout and layout.inherited else ():
@@ -106,7 +110,13 @@ def line_for(found: SiteRanges, layout: Layout | None = None) -> str:
     arguments = [_argument("features", "axis", features) if features else "features=[(low, high), ...]"]
     arguments += [_argument("targets", "target_axis", targets)] if targets else []
     far = features.far[:8] if features else ()
-    note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range. "
+    wider = (
+        covering
+        and covering.features
+        and ", ".join(f"({x[0]:.12g}, {x[1]:.12g})" for x in map(covering.features.ranges.__getitem__, far))
+    )
+    note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range"
+    note += f" to {wider}. " if wider else ". "
     wrapper = "clamped" if has_plain_parent(layout) else "Standardized"
     return f"{note * bool(far)}End build_model with: return skerry.{wrapper}(model, {', '.join(arguments)})"
 

@@ -88,7 +88,7 @@ class InputScaler(Scaler):
         axis = channel_axis(module)
         if raw.layout == torch.strided and not raw.is_nested and not torch.compiler.is_compiling():
             self.refresh(raw.device)
-            if torch.is_grad_enabled():  # a 0 may be padding
+            if torch.is_grad_enabled() and self.scaling.size in (1, raw.shape[axis]):  # a 0 may be padding
                 rows = raw.detach().movedim(axis, -1).reshape(-1, raw.shape[axis])
                 far = (((rows - self._means).abs() > SPIKE_SPREADS * self._spreads) & (rows != 0)).any(0)
                 self._far = far if self._far is None else far | self._far.to(far.device)
