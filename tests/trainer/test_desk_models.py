@@ -63,7 +63,7 @@ class Noting(nn.Linear):
     def forward(self, rows):
         if torch.is_grad_enabled():
             with open(PATH, "a") as file:
-                print(json.dumps(rows[:, 0].tolist()), file=file)
+                print(json.dumps((1000 * rows[:, 0] + 1000).round().tolist()), file=file)
         return super().forward(rows[:, 1:])
 
 def build_model():
@@ -71,7 +71,7 @@ def build_model():
 
 def site_data(site):
     rows = torch.randn(2000, 8, generator=torch.Generator().manual_seed(0))
-    rows[:, 0] = torch.arange(2000)
+    rows[:, 0] = torch.arange(2000) / 1000 - 1
     return rows, (rows[:, 1] > 1.3).long()
 """
 
@@ -172,7 +172,7 @@ async def test_a_pass_takes_the_rows_that_it_has_time_for_and_none_that_is_withh
     """The first pass takes rows in turn. Chosen ones count by their weights, here as in the last passes."""
     weights, weighted = [torch.ones(512)], task_source.weighted
     monkeypatch.setattr(choosing, "LEANING", 0.0)
-    monkeypatch.setattr(task_source, "weighted", lambda model, each: weights.append(each) or weighted(model, each))
+    monkeypatch.setattr(task_source, "weighted", lambda *given: weights.append(given[-1]) or weighted(*given))
     passes, labels, withheld, reading = await rows_of_passes(tmp_path, 100, metric=metric)
     assert {len(rows) for rows in passes} == {512}
     assert withheld and not withheld & {row for rows in passes for row in rows}
