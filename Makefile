@@ -23,7 +23,7 @@ test-fleets:
 	$(PYTEST) -n $(JOBS) $(SIMULATED:%=--ignore=%) -m slow
 
 test-others:
-	$(PYTEST) -n $(shell echo $$(( ($(JOBS) + 2) / 3 ))) $(SIMULATED:%=--ignore=%) -m "not slow"
+	$(PYTEST) -n $(shell echo $$(( ($(JOBS) + 1) / 2 ))) $(SIMULATED:%=--ignore=%) -m "not slow"
 
 lint: install
 	$(BIN)/ruff check .
