@@ -10,6 +10,7 @@ from skerry.errors import BadInput
 from skerry.tasks.loading import load_task
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.pace import Pace
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -117,9 +118,12 @@ def test_a_site_with_huge_spikes_that_plan_has_not_seen_is_refused_and_learns_wi
     models, build = [], jobs.build_model
     monkeypatch.setattr(jobs, "build_model", lambda *arguments: models.append(build(*arguments)) or models[0])
     monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    monkeypatch.setattr(Pace, "due_s", lambda *_: 0.0)  # the lone site's clock never reaches the last steps
     (task := tmp_path / "task.py").write_text(SPIKES)
-    failure = jobs.run_job("train", LoneSite(tmp_path, monkeypatch, task, steps=800, align=False).bundle)
-    assert "feature 0 has far values" in failure.problem
+    site = LoneSite(tmp_path, monkeypatch, task, steps=800, align=False)
+    site.stop_at = 10  # if it is not refused
+    failure = jobs.run_job("train", site.bundle)
+    assert failure and "feature 0 has far values" in failure.problem
     line = failure.detail.rpartition("with: ")[2]
     task.write_text(f"{SPIKES}\nimport skerry\nplain = build_model\ndef build_model():\n model = plain()\n {line}")
     (second := tmp_path / "second").mkdir()
