@@ -16,19 +16,25 @@ The 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, an
 ## Large runs
 
 All have 600 sites, seed 811, 5% dead, shifts and a least decay of 3. They ran on dc4d32a7, before the fleet found its own rate. The transformer labels each of four windows in a row, so it takes as many operations for a label as the MLP.
-None has ended yet. Larger tasks start far more slowly, also in centralized training, which then catches up. The rows with about 480 passes or steps all see 0.8 epochs:
+The run of 50M made only the passes that fitted in 78 minutes, and those of 10M were resumed once. Larger tasks start far more slowly, also in centralized training, which then catches up. The first four lines see 0.7 or 0.8 epochs.
 
 | Model | Training | Labels in a visit | After 20% | 40% | 60% | 80% | Final |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | MLP of 1.1M | Centralized, 480 steps of Muon | As 32 members of 64 | 54.3 | 65.4 | 74.2 | 82.6 | 89.4 |
 | MLP of 9.7M | The same | As 32 members of 576 | 37.9 | 54.6 | 68.3 | 80.6 | 89.1 |
-| MLP of 1.1M | About 470 passes | 64 | 53.7 | 72.0 | | | |
-| MLP of 50M | About 450 passes | 2,944 | 13.4 | 31.2 | | | |
+| MLP of 1.1M | About 470 passes | 64 | 53.7 | 72.0 | 79.7 | 88.1 | 93.8 |
+| MLP of 50M | 401 passes | 2,944 | 13.4 | 31.2 | 48.6 | 66.3 | **74.54** |
 | MLP of 1.1M | 801 passes | 64 | 67.8 | 77.3 | 84.9 | 92.9 | 97.78 |
-| MLP of 9.7M | About 950 passes | 2,304 | 64.0 | 82.9 | | | |
+| MLP of 9.7M | 944 passes | 2,304 | 64.0 | 82.9 | 93.6 | 97.3 | **99.05** |
 | Transformer of 0.8M | Centralized, 8 epochs of Muon | | 79.4 | 84.5 | 88.3 | 91.4 | 94.5 |
 | Transformer of 0.8M | 703 passes | 256 | 58.9 | 70.5 | 75.8 | 83.8 | 90.67 |
-| Transformer of 9.7M | About 880 passes | 2,304 | 41.8 | 67.3 | | | |
+| Transformer of 9.7M | 846 passes | 2,304 | 41.8 | 67.3 | 78.5 | 88.8 | **96.22** |
+
+- With a whole plan and a quarter of its rows, size costs the MLP nothing up to 10M. Copies with half and four times as many rows for each weight scored 98.5 and 98.8.
+- With few passes and few rows, the fleet loses 19 points from 1M to 50M, where centralized training loses 0.3 from 1M to 10M. We suspect the rounding, which slows learning in both directions.
+  In the twin, at 4.3M with 200 passes of 256 rows and no shifts, exact passes scored 76.5. Rounded views alone made that 70.2, and rounded gradients alone 71.2. Five runs with remedies did not end.
+- The transformer's true gap is unknown. Its small copy's baseline was still rising at 94.5, so a perfect score may be a loose bound.
+- In the simulator's ledger, the busiest site of each 10M run spent 1.5 to 2% more than the passes allow. We did not look into this.
 
 ## Small copies, with chosen rows and shifts
 
@@ -163,8 +169,9 @@ With `cache`, it saves the passes twenty times, and a stopped trial goes on as i
 
 ## What to do next
 
-1. On a GPU, run `experiments/size/central.py` for the baselines, and then `python -m experiments.size.twin experiments/size/large.txt`, which has each idea by itself at 10M, and 50M.
-2. Give a large model's members more time for their rows. At 50M the plan allows 23 s of a visit's 145, and leaves 15 of its hours for passes unused.
+1. Run a whole plan at 50M, with 5,900 rows or more. That takes about four hours on 37 machines, or 1,200 core-hours, unless slow machines stop holding the others up.
+2. On a GPU, run `experiments/size/central.py` for the baselines, and then `python -m experiments.size.twin experiments/size/large.txt`, which has each idea by itself at 10M, and 50M.
+3. Give a large model's members more time for their rows. At 50M the plan allows 23 s of a visit's 145, and leaves 15 of its hours for passes unused.
 
 ## Before: larger blocks (bug 122)
 
