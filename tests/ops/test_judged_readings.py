@@ -34,6 +34,8 @@ def last_label(project, name):
 
 
 def excluded_at_the_finish(project):
+    """`finish` goes by the steps that sites report, and a checkpoint can be ahead of those."""
+    wait_until(lambda: any(project.status(name).get("trainer", {}).get("steps") for name in SITES), "reported steps")
     skerry("finish", project.observer, "--quick")
     manifest = skerry_json("fetch", project.observer, "--out", project.folder / "result", "--wait")["manifest"]
     return {entry["site"]: entry["reason"] for entry in manifest["excluded"]}
