@@ -3,7 +3,7 @@ PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest
 # Many tests run a fleet of processes against the clock, so each worker gets about four cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # These only compute, on virtual time or on none, so they take whatever the fleets leave of each core.
-SIMULATED := tests/simulator tests/learning tests/whole tests/planning
+SIMULATED := tests/simulator tests/learning tests/passes tests/merge/whole tests/planning
 
 .PHONY: demo quick test test-simulated test-fleets test-others lint install
 

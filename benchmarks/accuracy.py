@@ -15,11 +15,11 @@ from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
 from skerry.formats.score import IN_POINTS
+from skerry.lab.rehearsal.baseline import Baseline
+from skerry.lab.rehearsal.capacity_check import allow_for_crowding, fitting_duration_s
+from skerry.lab.rehearsal.faults import Faults
+from skerry.lab.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
 from skerry.planning.forecast import forecast
-from skerry.rehearsal.baseline import Baseline
-from skerry.rehearsal.capacity_check import allow_for_crowding, fitting_duration_s
-from skerry.rehearsal.faults import Faults
-from skerry.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
 from skerry.verify.record import BASELINE_FILE, read_json
 from skerry.verify.summary import Summary
 

@@ -15,12 +15,12 @@ import constriction
 import numpy as np
 
 from skerry.formats.whole import WholeSettings
-from skerry.whole.blocks import cut
-from skerry.whole.gradients import Sender
-from skerry.whole.part_view import PartView
-from skerry.whole.parts import joined, parts_of
-from skerry.whole.steering import Steering
-from skerry.whole.steps import Pace
+from skerry.merge.align.whole.blocks import cut
+from skerry.merge.align.whole.gradients import Sender
+from skerry.merge.align.whole.part_view import PartView
+from skerry.merge.align.whole.parts import joined, parts_of
+from skerry.merge.align.whole.steering import Steering
+from skerry.merge.align.whole.steps import Pace
 
 WEIGHTS, MEMBERS, PASSES, LINK_BYTES_S = 50e6, 32, 12, 250_000
 SIDE = int(sys.argv[1]) if len(sys.argv) > 1 else 512

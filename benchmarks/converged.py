@@ -16,8 +16,8 @@ import torch
 from torch import Tensor, nn
 
 from skerry.formats.score import Metric
-from skerry.rehearsal.baseline import Attempt, Baseline
-from skerry.rehearsal.pooled import Setting
+from skerry.lab.rehearsal.baseline import Attempt, Baseline
+from skerry.lab.rehearsal.pooled import Setting
 from skerry.tasks.loading import FleetInfo, SiteInfo
 
 SITES, WARM_UP_STEPS = 600, 100

@@ -41,9 +41,9 @@ from skerry.cli.output import console
 from skerry.fleet import units
 from skerry.fleet.config import MergeTable, load_fleet
 from skerry.fleet.units import Budget
+from skerry.lab.rehearsal.forks import Job
+from skerry.lab.rehearsal.rehearsal import Options, run_plan, with_budget
 from skerry.planning.forecast import forecast
-from skerry.rehearsal.forks import Job
-from skerry.rehearsal.rehearsal import Options, run_plan, with_budget
 from skerry.verify.record import SUMMARY_FILE, RunRecord
 from skerry.verify.summary import merge_window_s
 

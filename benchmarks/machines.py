@@ -4,6 +4,8 @@
     python -m benchmarks.machines run run HOST                    # on each, for the sites at its address
     python -m benchmarks.machines summarise run                   # with every sites/NAME copied back
 
+In place of `deal`, `roster` writes a sites.csv for `skerry provision`. benchmarks/dress_rehearsal has such a fleet.
+
 Sites end by themselves once they have lingered. `skerry verify run` needs each site's state/shelf.db* to recompute the
 average; its checkpoints can stay behind. Each machine also samples the kernel's counters into run/samples, with `ss`
 of iproute2. `benchmarks.time_table` makes the tables of where the time went from those.
@@ -30,24 +32,25 @@ from benchmarks.rehearsals import (
     with_passes,
     with_steps,
 )
-from benchmarks.samples import record_samples
+from benchmarks.samples import record_samples, sent_bytes
 from skerry.cli.local import print_summary
 from skerry.cli.options import budget_option, seed_option, sites_option
 from skerry.cli.output import console
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet, with_budget
 from skerry.fleet.units import Budget, Span, parse_duration, parse_span
+from skerry.lab.rehearsal.baseline import Baseline
+from skerry.lab.rehearsal.faults import Faults
+from skerry.lab.rehearsal.forks import Job, in_fork
+from skerry.lab.rehearsal.launcher import Launcher, Setup
+from skerry.lab.rehearsal.links import Links
+from skerry.lab.rehearsal.progress import Display
+from skerry.lab.rehearsal.rehearsal import conclude
 from skerry.ops.provision import observer_folder, write_bundles
-from skerry.rehearsal.baseline import Baseline
-from skerry.rehearsal.faults import Faults
-from skerry.rehearsal.forks import Job, in_fork
-from skerry.rehearsal.launcher import Launcher, Setup
-from skerry.rehearsal.links import Links
-from skerry.rehearsal.progress import Display
-from skerry.rehearsal.rehearsal import conclude
 from skerry.verify import record
 
 OUTER_SHARE = 1 / 4
+REGIONS = ("north", "east", "south", "west")
 REAL_TRAINING_S = 60.0
 
 folder_argument = click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
@@ -126,6 +129,18 @@ def deal(
 
 
 @main.command()
+@click.argument("hosts", nargs=-1, required=True)
+@click.option("--sites", type=click.IntRange(1), default=600, show_default=True)
+@click.option("--first-port", type=int, default=7400, show_default=True)
+def roster(hosts: tuple[str, ...], sites: int, first_port: int) -> None:
+    """Print a sites.csv with four regions, which spreads each cell evenly over the hosts."""
+    click.echo("name,address,region")
+    for index in range(sites):
+        host, region = (each[index * len(each) // sites] for each in (hosts, REGIONS))
+        click.echo(f"site-{index:04},{host}:{first_port + index},{region}")
+
+
+@main.command()
 @folder_argument
 @click.argument("host")
 @click.option("--faults", "faults_path", type=click.Path(path_type=Path), help="The same file on every machine.")
@@ -154,7 +169,8 @@ def run(folder: Path, host: str, faults_path: Path | None, real_delay: bool, tra
 @main.command()
 @folder_argument
 @click.option("--lost", multiple=True, metavar="NAME", help="A site whose machine was lost for good. Repeat it.")
-def summarise(folder: Path, lost: tuple[str, ...]) -> None:
+@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="In place of a stored one.")
+def summarise(folder: Path, lost: tuple[str, ...], baseline: Path | None) -> None:
     """Write summary.json for the gathered sites. Join the machines' faults.jsonl into one first, if they have any."""
     observer = Bundle.open(observer_folder(folder))
     record.write_json(folder / record.PLAN_FILE, observer.plan)
@@ -166,7 +182,9 @@ def summarise(folder: Path, lost: tuple[str, ...]) -> None:
             record.write_json(site.folder / record.LAUNCH_FILE, record.Launch(lost=True))
     summary = conclude(folder, observer.task, sum(site.launch.peak_memory_bytes for site in sites))
     print_summary(summary)
-    if baseline := stored_baseline(observer.task, summary.sites, summary.seed):
+    counted = sent_bytes(folder, observer.plan.link.packet_overhead_bytes)
+    click.echo(" ".join(f"{name}={value}" for name, value in counted.items()))
+    if baseline := baseline or stored_baseline(observer.task, summary.sites, summary.seed):
         shutil.copyfile(baseline, folder / record.BASELINE_FILE)
         figures = gaps(summary, record.read_json(baseline, Baseline))
         click.echo(" ".join(f"{name}={value:.2f}" for name, value in figures.items()))

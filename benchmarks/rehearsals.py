@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from skerry.fleet.config import Fleet
 from skerry.formats.plan import Plan
+from skerry.lab.rehearsal.capacity_check import HEADROOM
+from skerry.lab.rehearsal.faults import Fault, Faults
+from skerry.lab.rehearsal.survey import Survey, survey
 from skerry.planning.gossip import DEFAULT_STEPS, gossip_bytes
 from skerry.planning.planner import make_plan
-from skerry.rehearsal.capacity_check import HEADROOM
-from skerry.rehearsal.faults import Fault, Faults
-from skerry.rehearsal.survey import Survey, survey
 from skerry.verify.verdict import Verdict
 
 FLEET = Path(__file__).with_name("fleet.toml")

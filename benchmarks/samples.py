@@ -18,6 +18,7 @@ from skerry.fleet.bundle import STATUS_FILE
 from skerry.ops.provision import site_folder
 
 EVERY_S, FOLDER = 1.0, "samples"
+HEADER_BYTES = 52  # of IPv4, and of TCP with timestamps
 _SOCKET = re.compile(r'(\S+ +\S+) +users:\(\("[^"]*",pid=(\d+)\S* (.*)')
 _SOCKET_COUNTER = re.compile(r"\b(bytes_sent|bytes_received|bytes_retrans|segs_out):(\d+)")
 
@@ -74,6 +75,16 @@ def record_samples(folder: Path, host: str, names: Sequence[str], until: Path) -
 def read_samples(path: Path) -> list[Sample]:
     """A machine that was lost may have left half a line."""
     return msgspec.json.Decoder(Sample).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+
+
+def sent_bytes(folder: Path, packet_overhead_bytes: int) -> dict[str, int]:
+    """The sites' billed bytes, which miss each socket's last second, and all that each interface has carried."""
+    sites, interfaces, added_bytes = Counter[str](), Counter[str](), HEADER_BYTES + packet_overhead_bytes
+    for path in (folder / FOLDER).glob("*.jsonl"):
+        for sample in read_samples(path):
+            sites.update({name: s.sent_bytes + added_bytes * s.sent_packets for name, s in sample.sites.items()})
+            interfaces.update({f"{name}_bytes": sent for name, (sent, _) in sample.interfaces.items() if sent})
+    return {"busiest_site_bytes": max(sites.values(), default=0), "all_sites_bytes": sites.total(), **interfaces}
 
 
 def take_sample(daemons: Mapping[str, int], growth: Growth) -> Sample:

@@ -42,12 +42,17 @@ Each file records one design decision or one bug: the problem, every option that
 | [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows. A lower weight for little training lost, and [exclusion](last-resort-weights.md#untrained-sites) won | Current |
 | [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Replaced by [kept-rows](kept-rows.md) |
 | [kept-rows](kept-rows.md) | Each site keeps real rows of earlier months, to train on and to judge by | Current |
+| [months-apart](months-apart.md) | Kept rows and this month's are scored apart, and a fault of a few rows counts against the parent | Current |
+| [refresh](refresh.md) | With `steps = 0`, contributions are empty and the passes start from the parent | Current |
+| [missing-the-cutoff](missing-the-cutoff.md) | Sites without a record count their classes in the passes, and a cell remembers refused rows | Current |
 | [resting-weights](resting-weights.md) | Weights that no site trains ship unmoved | Current |
 
 ## Rows, tasks and users' own loops
 
 | File | Decision | State |
 | --- | --- | --- |
+| [the-contract](the-contract.md) | The task states what its rows and outputs mean, and skerry does not watch its code | Current |
+| [frozen-ranges](frozen-ranges.md) | The plan holds the scales of raw readings, and nothing moves them | Current |
 | [stated-loops](stated-loops.md) | A loop's passes use the task's loss and the loader's dataset, and nothing is learned by watching it | Current |
 | [stated-schedules](stated-schedules.md) | A schedule's length is stated, and skerry steps it by the run's progress. SIGTERM always reaches skerry | Current |
 | [reading-files](reading-files.md) | `read_rows` copies rows once into fixed-size records | Current; its inference of turbines and copies is superseded by [ambiguous-files](ambiguous-files.md) |
@@ -96,15 +101,22 @@ Each file records one design decision or one bug: the problem, every option that
 | [architectures](architectures.md) | A small matrix steps by a floor, as far as a trial step shows that the model bears it. A task can state a role and a rate | Current |
 | [finding-the-rate](finding-the-rate.md) | Steps get longer while withheld rows want larger matrices, and a classifier gets some decay from the start | Current |
 | [tuning-whole-passes](tuning-whole-passes.md) | What whole passes still lose, and which changes to their step and coding gained | Current |
+| [steep-directions](steep-directions.md) | A large fleet's step damps the directions that made most of a matrix's recent totals | Current |
+| [result-bits](result-bits.md) | A large fleet rounds the result of its whole passes to one more bit | Current |
+| [peers](peers.md) | The docs compare skerry with tuned rivals, which are far stronger than the old figure showed | Current |
 | [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Replaced |
 | [standing-owners](standing-owners.md) | Each lot of whole passes has a standing owner and a standby, so outages lose no steps | Current |
 | [waiting-and-repairs](waiting-and-repairs.md) | Whole passes make up their waits, and a large average waits instead of redoing work | Current |
+| [weather](weather.md) | What bad weather costs whole passes, and which of those losses matter | Current |
+| [earlier-figures](earlier-figures.md) | Times that were measured on earlier releases only | Superseded |
+| [admitting](admitting.md) | Sites without rows, and those admitted to a live run, stand outside the cells | Current |
 | [hubs](hubs.md) | Unmetered sites pass on the changes of whole passes, which halves the others' cost | Current |
 | [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
 | [visits-in-a-hurry](visits-in-a-hurry.md) | The early baton, shorter graces and slow links, for whole passes in bad weather | Current |
 | [visits-at-scale](visits-at-scale.md) | Whole passes at 2,000 real sites, and at 50M parameters on real long links | Current |
 | [passes-from-a-parent](passes-from-a-parent.md) | A run with a parent takes whole passes too, at a lower rate | Current |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
+| [useful-bytes](useful-bytes.md) | A coarser result and a chosen size of cell leave more bytes for gradients | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
 
 ## Validation and the seal
@@ -155,8 +167,10 @@ Each file records one design decision or one bug: the problem, every option that
 | [month-two](month-two.md) | What the second run needs: a missing parent, retired keys and old runs | Current |
 | [input](input.md) | A unit is accepted only if it has one likely meaning | Current |
 | [observer](observer.md) | The observer asks every site directly | Current |
+| [the-model-so-far](the-model-so-far.md) | Trainers leave the passes' model on the disk, and a cell shares the cost of sending it | Current |
 | [watch](watch.md) | `watch` asks each site at a time of its own, over a kept connection | Current |
 | [steering](steering.md) | An order to finish only moves the cutoff | Current |
+| [orders](orders.md) | Pause, resume and extend are signed orders in one log | Current |
 | [fetch](fetch.md) | `fetch` rebuilds the model from many sites' pieces | Current |
 
 ## Testing and measuring
@@ -176,6 +190,8 @@ These decide nothing, and hold for the commits that they name.
 
 - [assumptions](assumptions.md): What the code assumes of TCP, TLS, SQLite and PyTorch, and how each was checked
 - [design-review](design-review.md): Six reviews of the code's structure
+- [what-could-be-deleted](what-could-be-deleted.md): What could still be deleted, and what could not
+- [Where the code lies, and its old names](layout.md)
 - [new-user-models](new-user-models.md): Two dozen tasks and loops, written as a new user would
 - [failing-cases](failing-cases.md): Users' cases that failed, and the tests that hold them
 - [where-the-time-goes](where-the-time-goes.md): Each phase of the merge at 600 sites and 50M parameters on real links, beside its limit
@@ -579,6 +595,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The gap against the model's size (bugs 122 and 135)](size.md)
 - [Shifts: a few cells rotate at a time](shifts.md)
 - [Members choose their rows between visits](chosen-rows.md)
+- [The dress rehearsal](dress-rehearsal.md)
 
 ## Bugs and decisions of 0.10.0
 
@@ -605,6 +622,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A parent without scales was scrambled or ruined](bug-parents-scales-lost.md)
 - [A class that no made row reached was not kept](bug-unreached-class-taken-for-spare.md)
 - [A new unit went unnoticed in a column that mostly reads 0](bug-new-unit-in-a-resting-column.md)
+- [A new sensor could not train where `plan` read no rows](bug-new-sensor-without-rows.md)
 - [`verify` passed a fault that had lost 10 points](bug-verify-passes-a-fall-on-few-rows.md)
 - [A warm month forgets the cold](bug-warm-month-forgets-the-cold.md)
 - [A poor site's class was unlearned](bug-poor-site-drops-out.md)
@@ -675,6 +693,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Aligning spoiled a model whose `eval()` merges its adapters](bug-eval-merges-adapters.md)
 - [7,600 fresh seeds](fresh-seeds.md)
 - [Seeds and the audit, on the way to 0.14.0](recovery-for-0-14.md)
+- [Seeds on the way to 0.15.0, and the causes of five old ones](recovery-for-0-15.md)
 - [128 real nodes through deaths and an outage](128-real-nodes.md)
 - [A test gave `finish` before all sites had their verdicts](bug-finish-before-all-verdicts.md)
 - [Tests started their run's clock before the sites could be ready](bug-tests-started-their-clock-too-soon.md)
@@ -707,6 +726,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A decay by epochs climbed again from its floor](bug-decay-by-epochs-climbs-from-its-floor.md)
 - [The audit misread a correction with a negative spacing](bug-audit-misreads-a-negative-spacing.md)
 - [The audit and the record of requests, for 0.12.0](audit-of-0-12.md)
+- [A record of real nodes under faults, for 0.15.0](record-of-0-15.md)
 - [`fetch --wait` loaded the task while the sites left](bug-fetch-loads-the-task-while-sites-leave.md)
 - [A test called a node before it listened](bug-test-calls-a-node-before-it-listens.md)
 - [A decay that turned between two epochs climbed without bound, and restarts got a false end](bug-schedules-that-turn-between-epochs.md)
@@ -723,13 +743,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Lightning's weight averaging was saved in place of the final model](bug-lightning-average-replaces-the-final-model.md)
 - [If no site had met another, not even a salvage gave a model](bug-sites-that-never-met-cannot-be-salvaged.md)
 
-## Bugs and decisions of 0.13.0
+## Bugs of 0.13.0
 
-- [The task states what it means](the-contract.md)
 - [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)
 - [Tests that failed on a crowded machine, and eased assertions](bug-tests-race-the-clock.md)
-
-## Bugs and decisions of 0.14.0
-
-- [The bytes that carry a gradient or its change](useful-bytes.md)
-- [Ranges are frozen before the run](frozen-ranges.md)

@@ -2,7 +2,7 @@
 
 **Decision:** a small matrix steps by a higher floor than before, but only as far as a trial step shows that the model can bear it.
 A tensor with three axes is folded into the squarest matrix. Small matrices are rounded finely, and very large weights take shorter steps.
-A task can state a role and a rate. Passes that learn nothing say so, and go back for a lower rate. [The manual](../docs/architectures.md) has the result.
+A task can state a role and a rate. Passes that learn nothing say so, and go back for a lower rate. [The manual](../docs/contract.md#unusual-weights) has the result.
 
 Every figure is one run on seed 1, from the initial weights, unless it says otherwise. Differences under a point may be chance.
 *Quick* figures are from a script that is not kept: the shipped rules, 300 passes of 512 rows, and no steering. They are *exact* with nothing rounded, and *coded* with four cells of four members on the shipped bytes.
@@ -94,3 +94,17 @@ A fleet that could raise its rate with its decay would close most of the gap.
 - Sketched passes keep their own floor.
 
 [The fleet's rate](finding-the-rate.md) has since mended the first two. The plan's layout now records stated roles, so the planner and sketched passes obey them too.
+
+## The zoo before 0.15.0
+
+`python -m benchmarks.zoo` runs twelve small models through simulated whole passes at 16 sites. Each figure is one run on seed 7, at about commit 997ac398 and with `whole.fits=false`.
+
+| Model | Points below centralized |
+| --- | --- |
+| Residual networks: plain, with zero or tiny initial weights, with LayerScale, or with a new head | 0.1 to 0.3 |
+| Stacked experts, a shared table, or sines | 0.0 to 0.1 |
+| Depthwise convolutions, or a state-space layer | 0.4 and 0.5 |
+| A transformer of width 32 | 1.1 or more |
+| An LSTM | **3.4 or more** |
+
+The last two baselines were stopped before their end. The state-space layer showed a fault on this seed, which was then mended.

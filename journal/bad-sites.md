@@ -2,7 +2,7 @@
 
 **The problem.** 5% of sites have flipped signs, stuck sensors, wrong units, shuffled labels or missed faults. They trained like any other, and only gross errors in quantities were named.
 
-**Chosen** (7d7af5e, 35ddfeb, b6b0ee0, d346e62). Each member of a whole pass measures a `Fit`, and `whole/contradiction.py` compares those of one cell. It remembers nothing.
+**Chosen** (7d7af5e, 35ddfeb, b6b0ee0, d346e62). Each member of a whole pass measures a `Fit`, and `merge/align/contradiction.py` compares those of one cell. It remembers nothing.
 Naming is apart from that: every finished site reports `Traits`, which the observer compares over the fleet.
 
 Every figure is one run of `python -m benchmarks.bad_sites` on seed 1, on which the bounds were also chosen: 120 sites, 6 of them bad, small models, about 270 passes from the initial weights.
@@ -109,7 +109,7 @@ Such a site sends zeros, so that the passes and the seal do not take it for abse
 
 Where one site of four has flipped targets, the best model for all rows has half of the true slope, so the seal refused the right one.
 Comparing fits anew at the seal needs no memory, but would silence a sound site that the candidate has forgotten, which is the one that the seal must hear.
-So the site counts the passes that left it out (`learning/influence/pass_record.py`), and stores that count.
+So the site counts the passes that left it out (`passes/judge/pass_record.py`), and stores that count.
 
 ## Sound sites that read as unrelated
 

@@ -23,7 +23,7 @@ An error while a site counted its classes was remembered as "no adjustment", so 
 | Accuracy | 82.6 | 78.3 | 82.5 |
 
 Never adjusting was not shipped, since it [costs that workload 10 points](aligning.md#the-loss), and always adjusting costs another 24. So held-out labels went on making that one choice, until [the task did](#the-task-says).
-No rule on training rows can: on those of `tests/learning/align/test_task_gradients.py`, adjusting gains over 10 points where any class occurs at any site, and loses 16 where sites keep their mix.
+No rule on training rows can: on those of `tests/passes/sketched/test_task_gradients.py`, adjusting gains over 10 points where any class occurs at any site, and loses 16 where sites keep their mix.
 
 **A test that passes partly by luck.** With the new target, `test_three_cells_that_take_turns_on_five_models_keep_their_gap` scored 83.0, against a bound of 84.4. Its closing had kept pass 24 of 46, by the loss on a few withheld rows.
 Changing `BLEND` by up to a tenth shows the spread. The old target gave 85.3, 84.7, 85.0, 84.5, 84.7 and 84.6. The new one gave 83.0, 85.1, 84.8, 84.7, 85.0 and 83.8: the same median, with two poor draws.

@@ -38,7 +38,7 @@ Summing changes in place of a table drifts with each restart and repeated readin
 
 In the last three rows both rules retreated equally often.
 
-**Tests.** `tests/whole/test_who_reports.py`, of whose 38 cases 19 failed before, and `tests/learning/whole/test_outages.py`.
+**Tests.** `tests/merge/whole/test_who_reports.py`, of whose 38 cases 19 failed before, and `tests/passes/whole/test_outages.py`.
 `test_a_rate_that_harms_a_good_start_is_undone_and_lowered` gave its "good start" a loss of 30 as the average, and of 0.2 as the first view, although those are the same weights. Both are now 0.2.
 
 **Cost.** A byte for each site in the baton until 60% of the passes, a second from a parent until 25%, and a bit throughout. Under balanced accuracy, two forward passes of 128 rows in each visit.

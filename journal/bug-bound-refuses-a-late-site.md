@@ -9,7 +9,6 @@ with status 2, and with advice that cannot be followed in mid-run.
 
 **Fix.** A site that has fetched the model refuses no bound. Its checkpoints keep that in an optional key, `has_fetched`.
 
-**Tests.** `test_a_bound_is_not_refused_in_mid_run_at_a_site_that_has_fetched_the_model`, and
-`test_a_site_remembers_that_it_has_fetched_the_model_and_one_that_went_ahead_has_not`.
+**Since then.** [Constraints are stated](constraints-are-stated.md), and every site refuses a loop that has not stated its bound. So the key and its rule are gone.
 
 **Cost.** None beyond [the known limit](bug-loops-that-undo-the-fleet.md): a bound that is first reached late holds only for the standardised weights.

@@ -6,7 +6,7 @@ with one to five broken links.
 **How it showed.** Aligning stood still for minutes, and the fleet sealed without the passes that were left. At 3b4e7ea that ended 10 of the 30, and two more skipped a healthy cell.
 One site that reaches nobody in the other cell is enough. No member need count as absent.
 
-**Causes, and fixes.** All are in `merge/align/slice_sum.py`.
+**Causes, and fixes.** All are in `merge/align/turns/slice_sum.py`.
 
 | Cause | Fix |
 | --- | --- |

@@ -8,6 +8,6 @@
 
 **Fix.** After a gradient has failed wholly, a site searches one batch a pass until one works. Searching none would keep out for good a site that has a bad row in every batch.
 
-**Test.** `tests/learning/align/test_broken_site.py`.
+**Test.** `tests/passes/sketched/test_broken_site.py`.
 
 **Cost.** A site of which most batches are wholly unusable misses more passes.

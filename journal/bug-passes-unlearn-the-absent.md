@@ -33,7 +33,7 @@ On 8 real nodes with whole passes, one site was stopped from 40% until the seal.
 
 A floor of 0.03 kept less (84.8 for 91.3), and floors of 0.0001 and below no more (92.0). `experiments/whole/absent_classes.py` repeats these.
 
-**Tests.** `tests/learning/align/test_absent_classes.py`, `test_classes_that_were_learned_last_until_their_sites_return_for_the_last_passes`, `test_sketched_passes_keep_most_of_what_two_sites_of_five_taught_before_they_left`
+**Tests.** `tests/passes/sketched/test_absent_classes.py`, `test_classes_that_were_learned_last_until_their_sites_return_for_the_last_passes`, `test_sketched_passes_keep_most_of_what_two_sites_of_five_taught_before_they_left`
 and `test_trainers_are_told_which_classes_the_passes_go_on_without`.
 
 **Cost.** In sketched passes, sites that left early and were back with a third to go ended up to 1.2 points lower.

@@ -14,10 +14,11 @@
 
 Whole passes treat the bounds as BatchNorm's means. Sketched ones send them in the passes that carry no losses.
 A batch's extreme can be a reading, so a member says only how far off a bound is, in sixteenths of the range.
-A correction moves no integer, so the file keeps the average's zero points, with scales that cover the new ranges from there.
+At first a correction moved no integer, so the file kept the average's zero points, which clipped an activation that had taken a new sign: the outputs' error in the test was 0.97.
+A plan now lists the activations' `zero_points`, and a correction moves those too. That error is under 0.1. Earlier plans list none, so their chunks stay as they were.
 
 **Test.** `tests/learning/test_quantizers.py`.
 
 **Cost.** Up to 8 bytes a pass for each quantised activation. The plan records `has_quantizers`, so that a run of 0.10.0 keeps its blocks, and the bug.
 
-**What stays.** In very few whole passes the ranges lag: the test's model ends at a loss of 0.47 to 0.53 on 8 models, for 0.04 in floats, and at 0.02 on 10, for 0.007. A zero point at the end of its levels cannot cover the other sign, until the observer or `convert` computes it anew. torch's default, fused quantiser always does. Histogram observers and other libraries' quantisers are not moved.
+**What stays.** In very few whole passes the ranges lag: the test's model ends at a loss of 0.47 to 0.53 on 8 models, for 0.04 in floats, and at 0.02 on 10, for 0.007. Histogram observers and other libraries' quantisers are not moved.

@@ -10,6 +10,6 @@
 
 **Not changed.** A retreat still needs a quarter of the sites, and not of the weight, besides the weighted sum. One heavy site with wrong rows must not undo the passes.
 
-**Test.** `tests/learning/whole/test_restarts.py`.
+**Test.** `tests/passes/whole/test_restarts.py`.
 
 **Cost.** Two bytes for each site in the baton, until 60% of the passes.

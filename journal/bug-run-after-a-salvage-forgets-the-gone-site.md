@@ -11,6 +11,6 @@ The next run reads it, in place of guessing from the reason for which the averag
 
 **Cost.** A small fleet that lost a site late in one run, and still lacks it in the next, keeps its average in that one too unless the gain is large. Retiring the site ends that. `verify` of 0.6.0 refuses a manifest with the new key.
 
-**What remains.** A parent without a seal has no list: one of a run that did not align, or an `average.safetensors`. Nor has one that 0.6.0 sealed. `test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align` and `test_the_next_run_guards_a_site_that_a_salvage_of_an_earlier_release_went_without` are expected to fail.
+**Older parents.** A manifest of 0.8.0 or earlier may have no list, and nothing in it shows who gossiped. So every site of the new roster counts as a typical one, unless that run excluded it for lack of a model. A new site that is down in that one month is then guarded needlessly. `test_a_parent_too_old_to_list_who_gossiped_counts_every_site_that_may_have` fails without this.
 
 **Tests.** `test_the_next_run_guards_a_site_that_a_salvage_went_without`, `test_a_share_of_the_parent_is_handed_on_until_a_gain_has_outweighed_it` and `test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped`.

@@ -11,7 +11,7 @@ hold back for twice as many rounds after each absence, and the rounds are now ev
 
 **Fix.** The cause lay deeper: every round laid its trees over the broken links again. One such link among six sites made the passes ten times as slow, and kept one site's gradients
 out of most slices. Now a site names in its addend each member that it cannot reach though the others hear it, at a roll call or in two passes running, and the log lists that link until the site reaches it again.
-`merge/align/tree.py` gives the lower end another parent, which waits for it. So neither end is called missing.
+`merge/align/turns/tree.py` gives the lower end another parent, which waits for it. So neither end is called missing.
 
 | Simulated fleet | Passes, before and after | Seconds | Sites in a pass's thinnest slice |
 | --- | --- | --- | --- |

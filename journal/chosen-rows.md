@@ -101,4 +101,4 @@ The loss on chosen rows says nothing of overfitting, so the pool's mean loss ste
 - Tasks that predict `Other()`, and torch's class weights, still take their rows in turn.
 - A quick machine takes no more rows than the plan's limit, even if it has time to.
 
-**Test.** `tests/learning/whole/test_choosing.py`.
+**Test.** `tests/passes/whole/test_choosing.py`.

@@ -1,7 +1,7 @@
 # Closing the list of contributors
 
 **Decision:** each site has a write-once slot, decided by single-decree Paxos among all members of its cell, as in Gray and
-Lamport's Paxos Commit. A keeper acknowledges only what has been decided (`merge/decide.py`, `cell/`).
+Lamport's Paxos Commit. A keeper acknowledges only what has been decided (`merge/average/decide.py`, `cell/`).
 
 ## The problem
 

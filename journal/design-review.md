@@ -102,7 +102,7 @@ Twelve seeds gave the same trace before and after these moves.
 | Before | Now |
 | --- | --- |
 | `merge/copies.py` held a keeper's duties, one copy's routes, and the size of a worker's batch | The routes are in `merge/copy.py`, and the size in `merge/routes.py` |
-| `merge/sum.py` had a rule of its own for short budgets | It is with the others, in `merge/thrift.py` |
+| `merge/average/sum.py` had a rule of its own for short budgets | It is with the others, in `merge/thrift.py` |
 | The core, the optimizer and BatchNorm read a model's layers through each other | `gossip/layers.py` |
 | Nothing said which files of `merge/` belong to which stage | Its `__init__.py` does |
 
@@ -132,7 +132,7 @@ hand-written part was found that a library does better.
 Twelve seeds gave the same trace before and after the split of the site. Four gossiping sites gave the same weights, bit
 for bit, before and after the changes to gossip and training: on three workloads, with the default optimizer and AdamW.
 
-`merge/spread.py` still imports `decide` and `sum`, since it spreads what they make. `net/peers.py` still holds both typed
+`merge/average/spread.py` still imports `decide` and `sum`, since it spreads what they make. `net/peers.py` still holds both typed
 calls and what they have taught about each peer.
 
 ## A fourth review, for 0.3.0

@@ -76,7 +76,9 @@ One cause was that a retreat lowered the decay by the square of the rate's share
 In the simulator, on seed 5 and with AdamW before the passes, its withheld loss then ended at 0.15 for 0.29, and it shipped 94.3 in place of its average of 91.0.
 
 **The real fleet, with a Lightning loop, still ends at 91.2, where 93.8 is within reach.** Its two cells have unlike classes, and its average is very confident. One step at 4% of the rate took the other cell's loss from 0.38 to 0.94.
-So it retreats twice within 14 passes, before it could learn to bear such steps. Judging harm only after some laps may mend that, and has not been tried.
+So it retreats twice within 14 passes, before it could learn to bear such steps. So after a retreat, harm now brings no other for 6% of the passes. That delay was a guess, and it is not enough.
+A like fleet, run again with it, retreated after 6 and after 44 of 640 passes, and shipped 91.9 for an average of 90.0. Its withheld loss never came back to the average's 0.31: it was 0.57 at the second retreat, 0.39 at its lowest and 0.45 after 470 passes.
+So the second retreat may not be the only cause.
 A fleet that overfits within its first twelfth still passes for one whose withheld rows are unlike, and gets no decay.
 
 Members are told which classes are mostly at absent sites. While any has under a quarter of its rows left, the decay is at its least. [An earlier trial](architectures.md#left-to-do) gained 0.3 to 1.7 points by that.
@@ -88,4 +90,4 @@ A tiny model spends most of a visit's bytes on calls, so finer gradients cost it
 
 **Cost.** One more forward pass on the rows that steer, in the first 60% of the passes, and a copy of the matrices meanwhile. A slow machine skips it.
 
-**Test.** `tests/whole/test_tuning.py`.
+**Test.** `tests/merge/whole/test_tuning.py`.

@@ -17,4 +17,14 @@ only with made-up sites, links and settings.
 | Limits come from planning again with twice the bytes, and twice the time | That takes a second. Simulating both would take three times as long, and `--budget` does it on request. So a limit says what more would buy, and claims no score |
 | The baseline runs in a process beside the simulation | It ends on two to four threads, so after the simulation it would leave most cores idle for its whole time |
 
-None of the alternatives was built. The manual has [the comparison with real nodes](../docs/forecast.md#how-close-it-comes).
+None of the alternatives was built. The comparison with real nodes is [below](#beside-real-nodes).
+
+## Beside real nodes
+
+Each row is one run of `skerry local` and one of `skerry forecast`, on release 0.8.0 and seed 811. The score is accuracy.
+
+| Workload | Sites | Passes | Real nodes | Forecast |
+| --- | --- | --- | --- | --- |
+| `tiny` | 8 | Sketched | 70.5 | 71.9 |
+| `modes` | 12 | Sketched, in turns | 66.9 | 66.6 |
+| `turbine` | 8 | Whole | 69.3 | 68.9 |

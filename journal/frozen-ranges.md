@@ -59,6 +59,9 @@ All 17 cases of `test_dirty_data.py` now come within 2 points of centralized tra
   signal had one range on both sides.
 - **Ask only whether most of a column is clamped.** A cold spell that put 30% of one under the clamp cost 6.7 points of R²
   in silence. `plan` now refuses 3% and a site 10%, without counting spikes or the commonest value.
+- **A soft clamp,** which pulls far values in by a logarithm, so that nobody need say whether they are real. With Adam it
+  told two far faults apart (recalls of 93 to 100, for 31 to 67) and cost spikes nothing. With the default recipe one of
+  the two kept a recall of 0 in seven settings of eight, so it was dropped.
 - **Send the observer quantiles.** With 48 rows to hide behind, 400 rows give the 12% quantile, and a column that is mostly
   zero gets no range at all. The mean of the 48 outermost readings has neither fault.
 - **Probe the model with the plan's scales.** Sites then refused their own model, and a made-up batch would lie a thousand

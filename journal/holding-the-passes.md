@@ -6,7 +6,7 @@
 
 **Cause.** The others went on. Their passes unlearned those classes, and spent the bytes that could have taught them again.
 
-**Fix.** The passes wait, by one rule for both kinds and for the learning simulator: `merge/holding.py`. It goes by recorded facts, the weight and the classes in each contribution.
+**Fix.** The passes wait, by one rule for both kinds and for the learning simulator: `merge/align/holding.py`. It goes by recorded facts, the weight and the classes in each contribution.
 [The manual](../docs/aligning.md#absent-sites) has its limits. Whole passes keep the baton at the member that would pass it on. Sketched ones make ever rarer roll calls, and skip no cell meanwhile.
 
 Sites have two classes each, and are away for nine tenths of the time that the passes take. One simulated run each:

@@ -38,6 +38,5 @@ The planner gives these sites 92 visits each for 47, and 200 sites 94 for 48. Th
 
 ## Not done
 
-- The role `relays`, for a site that has no rows at all. A hub needs none, but the average and the seal would still wait for it.
 - Hubs under `billing = "both"`. They would save nearly as much there, but the planner would have to price the changes that members receive.
 - The standby's change could come from the hub too, for 3% more. But a hub asks the standby when the owner is gone, so they could wait for each other.

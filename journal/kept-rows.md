@@ -79,7 +79,7 @@ Counted once, an absent class has fewer rows than the others, and the loss then 
 ## What is lost
 
 - **A fault that no running site has kept.** Made rows held the classes of a site that was down or retired, and of a parent that was trained elsewhere. Now those are forgotten, and `verify` fails. The first month after an upgrade needs earlier months' files once.
-- **Quick learning of a true change.** Where the same readings came to give other targets, half of the rows were out of date, and a regression scored an R² of 81.1 on new rows for 97.7. An independent test found that, and it is open: `earlier_rows=False` is only a remedy. Scoring the parent and the model on kept and new rows apart would show it.
+- **Quick learning of a true change.** Where the same readings came to give other targets, half of the rows were out of date, and a regression scored an R² of 81.1 on new rows for 97.7. An independent test found that. [`verify` now fails it](months-apart.md), and `earlier_rows=False` is the remedy.
 - **Real rows are stored for longer than their files.** They stay at the site.
 
 ## Other guesses about a parent and its rows
@@ -90,5 +90,5 @@ Counted once, an absent class has fewer rows than the others, and the loss then 
 
 ## What stayed
 
-A site's own model is still guarded by made rows (`learning/personal/`), since a site cannot keep rows that it never had.
+A site's own model is still guarded by made rows (`trainer/personal/`), since a site cannot keep rows that it never had.
 The rest of that design is in `experiments/forgetting/made-rows.patch`, and runs in release 0.13.0.

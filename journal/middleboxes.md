@@ -35,6 +35,8 @@ One run each, 16 sites, with aligning, at `67a074d`:
 Handshakes took 1.7% of this run's 20 MB, about as much as the three exchanges that are missing. The same number of
 handshakes is 0.04% of a real site's budget. The preview lost its first packets once on every connection.
 
+A connection that has already outlived as long a pause, or carried a full packet, is no longer suspected of either. [Bad weather](weather.md#keeping-connections) says why.
+
 ## Full packets
 
 Linux can search for a path's size, but only if root turns that on for the whole machine. An open connection's segments

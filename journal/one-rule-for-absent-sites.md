@@ -4,7 +4,7 @@
 That took about 800 lines. Three open bugs were cases in which a guess was wrong and a model that had lost 5 to 16 points shipped with status 0, and a fourth threw true gains away.
 No better guess exists, since two fleets that differ only in the absent site's rows send the same bytes.
 
-**The decision.** The task states `may_miss`. The wait (`merge/holding.py`) and the verdict (`merge/seal/verdict.py`) both read the same two recorded facts from `merge/stakes.py`: weight, and rows of each class.
+**The decision.** The task states `may_miss`. The wait (`merge/align/holding.py`) and the verdict (`merge/seal/verdict.py`) both read the same two recorded facts from `merge/stakes.py`: weight, and rows of each class.
 Beyond `may_miss`, or for a class of the absent sites' own, the gain must cover losing those rows and `verify` fails whichever model ships. [The manual](../docs/seal.md#absent-sites) has the rule.
 
 | Unheard, of sites of equal weight | Points that shipped before, without means | Now | `verify` now |

@@ -96,3 +96,14 @@ that pyarrow lacks, such as `%f`, fall back to Python's `strptime` on the distin
 
 Of 74 variants of a windowed export after these changes, 45 gave the same rows, 23 were refused with their cause, and six
 changed a turbine's name in one row. None was misread.
+
+## Times for 6.7 GB
+
+| 17.4M rows of 96 features (6.7 GB) | First call | A batch of 32 | Peak memory |
+| --- | --- | --- | --- |
+| Parquet | 43 s | 0.10 ms | 245 MB |
+| Parquet, windows of 24, `missing="fill"` | 134 s | 0.35 ms | 497 MB |
+| CSV | 171 s | 0.41 ms | 273 MB |
+| CSV, windows | 444 s | 0.47 ms | 435 MB |
+
+These are from `python benchmarks/read_rows.py /tmp 6.7` on release 0.4.0 and a busy AMD EPYC, and vary twofold with its disk.

@@ -52,7 +52,7 @@ We tried keeping the average's zero points away from the ends of their levels, i
 With a margin of none, an eighth, a quarter and a half, the outputs' error was 0.97, 0.18, 0.09 and 0.05. Where the average had seen rows it stayed at 0.05.
 
 It was not built. Every contribution would have to move its zero points, which gives up a quarter of the levels after each ReLU, and clips the average itself where no correction ships.
-The clean fix is a correction that can move integers, which is a new format.
+The clean fix is a correction that can move integers, which [came later](bug-quantisers-clip-the-passes.md).
 
 ## Rows for which nothing was built
 

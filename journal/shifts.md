@@ -1,6 +1,6 @@
 # Shifts: a few cells rotate at a time
 
-**Decision:** from eight cells on, the cells of whole passes work in shifts. `merge/visits/shifts.py` has the order, for real nodes and for both simulators. `split.shift_cells=0` turns it off in the learning simulator.
+**Decision:** from eight cells on, the cells of whole passes work in shifts. `merge/align/visits/shifts.py` has the order, for real nodes and for both simulators. `split.shift_cells=0` turns it off in the learning simulator.
 On the shipped code they gain up to 0.4 points at 1M parameters. Their main use is that a view's error no longer grows with the number of cells, which allows smaller cells.
 
 ## The problem

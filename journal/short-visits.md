@@ -1,7 +1,7 @@
 # Many short visits, each of which fetches only the change
 
 **Decision:** whole passes are made by fixed cohorts of about 30 sites in rotation, one pass a visit. A visit fetches only what has changed since the cohort's last one, and
-sends back only low-rank factors, with error feedback from visit to visit. [`whole/`](whole-passes.md) is built that way.
+sends back only low-rank factors, with error feedback from visit to visit. [`merge/align/whole/`](whole-passes.md) is built that way.
 
 Every figure here is one run of `experiments/visits/study.py`, at 600 sites, from the initial weights and on seed 1 unless it says otherwise. `results.txt` there has all lines.
 **They are optimistic:** bits are entropies, and there are no packets, gossip, deaths or seal. They spend about 3.5 M, where the planner has 3.1 M less 8% for packets.

@@ -59,3 +59,5 @@ Quantities are held more loosely than classes: the tests' small model gains 7.9 
 
 The weights and the reason are one file, which one rename commits. It names the site, the plan and both digests, so any other file counts as missing. The job runs after the final model has been scored, and so delays neither.
 Own loops are refused: their rows and loss are not the task's, and the loop may be gone when the final model comes.
+
+The stand-ins were [made simpler](what-could-be-deleted.md#stand-ins) later.

@@ -1,7 +1,7 @@
 # The gap against the model's size (bugs 122 and 135)
 
 **Decision:** members [choose their rows](chosen-rows.md), cells work in [shifts](shifts.md), and matrices [stay whole](whole-matrices.md). The learning simulator is spread over machines from `experiments/size/spread`, outside the package.
-[The runs at 10M and 50M](#large-runs) are below. No GPU was to be had in a dozen tries. Both bugs stay open.
+[A whole plan at 50M](#a-whole-plan-at-50m) scored 97.3, and [the earlier runs](#large-runs) are below it. No GPU was to be had in a dozen tries. Both bugs stay open.
 
 ## The problem
 
@@ -13,9 +13,39 @@ Those were single runs without wrong labels, on a copy, so each had to be confir
 What do models of 10M and 50M parameters score at 600 sites with the shipped arithmetic, and if they miss, which part costs the points?
 The 30,000 member visits of one run take 50 core-hours at 10M and 300 at 50M, and members' error feedback alone takes 120 GB at 50M. One machine of 32 cores cannot answer it.
 
+The second question: what does a **whole** plan score at 50M, with today's defaults, on seed 907, which nobody has used? Its 950 passes take about 600 core-hours with an eighth of the planned rows.
+
+## A whole plan at 50M
+
+**It scored 97.3, so the gap is at most 2.7. That does not show the promise to be kept:** it is, only if centralized training scores 99.3 or less, and at 1.1M that scores 99.7.
+The rounded result got 97.38 on the task's 30,000 held-out rows, and 97.23 in bfloat16 on 60,000 others. Before its rounding it got 97.44 on the first. The run had the package of 6e97bf9e, which does not yet damp steep directions.
+It made 1,023 passes for the plan's 972, since bytes were spare, in 97 minutes and 890 core-hours. It lost no machine, and nothing was changed while it ran. [The docs](../docs/accuracy.md#large-models) have the command.
+
+| After | 10% | 20% | 30% | 40% | 50% | 60% | 70% | 80% | 90% | Final |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 50M, at the nearest score | 12.4 | 36.4 | 63.3 | 74.3 | 78.7 | 84.3 | 88.7 | 93.4 | 96.1 | 97.4 |
+| Its copy of 1.1M, with 256 rows | 68.6 | 80.6 | 80.7 | 85.8 | 89.7 | 93.6 | 95.7 | 97.0 | 97.9 | 98.9 |
+
+How it differs from a real run:
+
+- It began at the initial weights, with no local training, gossip or average, though it had only the bytes that those leave. There was no seal, no link and no outage, and no site measured its fit.
+- A gradient had 12,900 rows in the mean, of the plan's 48,950, chosen from 68,000. The plan's 36 s allow as many on a machine of 110 GFLOP/s. Gradients and pools were in bfloat16.
+- Of 32,958 gradients, 7.2% were late for some or all blocks, and were paid for in full. One member of each cell lost its error feedback 139 times.
+- It had the ledger that could overdraw, and its busiest site spent 4.346 of 4.316 models. The mean site spent 4.08.
+- [The owner's arithmetic](#spreading-a-run) has two small shortcuts.
+
+What it shows:
+
+- **The first seventh of the passes learns little, and more rows do not help there.** After 160 passes it stood at about 25, where the earlier run, with a quarter of the rows and a rate that fell sooner, had 31.
+  The fleet never raised its rate, where the copy raised it by a third. So try a lower rate at first.
+- **The way up was no bottleneck at pass 150.** Eight directions held 77 to 98% of a member's gradient. For three blocks and 24 members, we compared the orthogonalized total of what was sent with that of the exact gradients.
+  The cosine was 0.82 to 0.94 for factors, and 0.85 to 0.99 for factors that were whitened by the momentum, which took a third more bits in the best case. It was only 0.22 to 0.26 for plain rounding on more bits.
+- **It ends by knowing its rows by heart.** It got 99.88 on rows that trained, and 97.6 on fresh rows of the same sites. The decay rose to its limit of 8 by the middle, where the score stood near 80 for 125 passes.
+  So what is left may be a gap in generalization, and the rows that a member favours may widen it. A baseline would show how much of it centralized training has too.
+
 ## Large runs
 
-All have 600 sites, seed 811, 5% dead, shifts and a least decay of 3. They ran on dc4d32a7, before the fleet found its own rate. The transformer labels each of four windows in a row, so it takes as many operations for a label as the MLP.
+These came first. All have 600 sites, seed 811, 5% dead, shifts and a least decay of 3. They ran on dc4d32a7, before the fleet found its own rate. The transformer labels each of four windows in a row, so it takes as many operations for a label as the MLP.
 The run of 50M made only the passes that fitted in 78 minutes, and those of 10M were resumed once. Larger tasks start far more slowly, also in centralized training, which then catches up. The first four lines see 0.7 or 0.8 epochs.
 
 | Model | Training | Labels in a visit | After 20% | 40% | 60% | 80% | Final |
@@ -34,7 +64,8 @@ The run of 50M made only the passes that fitted in 78 minutes, and those of 10M 
 - With few passes and few rows, the fleet loses 19 points from 1M to 50M, where centralized training loses 0.3 from 1M to 10M. We suspect the rounding, which slows learning in both directions.
   In the twin, at 4.3M with 200 passes of 256 rows and no shifts, exact passes scored 76.5. Rounded views alone made that 70.2, and rounded gradients alone 71.2. Five runs with remedies did not end.
 - The transformer's true gap is unknown. Its small copy's baseline was still rising at 94.5, so a perfect score may be a loose bound.
-- In the simulator's ledger, the busiest site of each 10M run spent 1.5 to 2% more than the passes allow. We did not look into this.
+- In the simulator's ledger, the busiest site of each 10M run spent 1.5 to 2% more than the passes allow. That was the simulator. It charged a hand-over to the old owner even if that had run out, and let a standby relay with the bytes that it owed.
+  A real node refuses both, and the other holder is asked. With the planned sizes at 10M, the busiest site spent 4.334 of 4.293 models, and now 4.275, in the same 926 passes.
 
 ## Small copies, with chosen rows and shifts
 
@@ -58,10 +89,35 @@ Each figure is one run at 600 sites with 5% dead, with the command in [the docs]
 
 ## Spreading a run
 
-Every process follows the same course, and has one member of each cell and some blocks. Gradients go straight to their owners, by `torch.distributed`. Members choose their next rows while the owners step.
-Members, messages and the ledger are the shipped code. Three functions of the owner are copies that multiply on many threads, and the one that takes a cube root finds its eigenvectors in float32.
-On 32 sites of `gearbox`, a spread run scored 57.4 on 3.66 models, and the plain simulator 56.1 on 3.65.
+**Decision:** each member of a cell has two machines, and nothing waits for a slow one. That took a pass at 50M from 9.5 s with 2,944 rows on 37 machines to 5.4 s with about 11,500 on 69.
 
+- One machine takes the gradient, on as many rows as its measured speed allows. The other scores the withheld rows and the pool, until the next pass begins. They trade places if the first gets 1.35 times as slow, and its error feedback is lost, as in a restart.
+- A pass waits for 85% of the members, and a little longer for the others. Owners use what has come, and the ledger charges a late member in full.
+- Two machines make each block's step from the same state, and the first to finish hands its state on. So a block has one history, even if processors round differently.
+- The rows follow the time that is left for each pass, so a run that falls behind makes all its passes.
+- The first machine saves the run every 25 passes. A resumed run gives all cells one fresh view.
+
+Members' readings and choices, the messages, the steering and the ledger are the shipped code. Three functions of the owner are copies that multiply on many threads, and the one that takes a cube root finds its eigenvectors in float32.
+A change is shaped by the momentum before that is rounded, which takes one of two eigendecompositions off the path of a pass.
+A block's gradient is within 0.9% of PyTorch's in float32, and the withheld losses equal the plain simulator's to the last digit. On 32 sites of `gearbox` in cells of four, the plain simulator scored 70.9.
+A spread run scored 66.4, after the loss of a process and a resumption. It had taken its withheld rows for unlike, and so had a twentieth of the other's decay. With that decay stated, it scored 69.0. We do not know whether the rest is chance.
+
+| Part of a pass at 50M, on eight virtual cores | Work | Floor | Taken |
+| --- | --- | --- | --- |
+| A member reads its change | 16 blocks of 20 ms, in a coder that holds Python's lock | 0.33 s | 0.45 s |
+| Its gradient, on 11,500 rows | 3.5 TFLOP in bfloat16, at about 1.5 a second | 2.3 s | 2.75 s with the next |
+| Its factors, and its owners' reads | 16 blocks of 0.19 s, and 32 reads of 45 ms | 0.56 s | |
+| Waiting for the others | 11 MB at about 200 MB/s | 0.06 s | 0.75 s |
+| An owner's step and change | 21 products of 11 GFLOP, 0.2 s of eigenvectors and 0.2 s of shaping | 0.9 s | 1.0 s, and 1.3 for the last |
+| **All** | | **4.2 s** | **5.4 s** |
+| The other machine's pool of 66,000 rows | 6.6 TFLOP | 4.4 s | Beside the above |
+
+The machines were 62% busy. The slowest was mostly 1.5 to 2.5 times as slow as the median, and the slowest that took gradients 1.3 times. Large buffers come from tcmalloc with huge pages, and `GOMP_SPINCOUNT` is 100,000.
+With passive waits, four threads took twice as long as one to find eigenvectors, and with that short spin two fifths as long. We did not time the other changes one by one.
+
+### The first design, in lock step
+
+Every process followed the same course, with one member of each cell and some blocks, and all swapped their results by `torch.distributed`. It made the runs of dc4d32a7.
 The machines had eight virtual cores, which make about 0.9 TFLOP/s together in bfloat16. The floor of a pass at 50M, with 2,944 rows and a machine for each member, is about 6 s. **It took 9.5 s at best.**
 
 | What was tried | Outcome |
@@ -74,12 +130,31 @@ The machines had eight virtual cores, which make about 0.9 TFLOP/s together in b
 | Pools are scored in 8 bits | Only 17% quicker, so dropped |
 
 We had guessed that a core makes 300 GFLOP/s, and that lock step would cost a fifth. We also lost a quarter of an hour since every process drew all sites' rows, to count their classes.
-A further run should let late members miss a pass, and give each block two owners, as real nodes do. Baselines at these sizes need a GPU: one epoch takes 2 core-hours at 10M and 50 at 50M. `experiments/size/central.py` is ready for one, but has never run on one.
+Baselines at these sizes need a GPU: one epoch takes 2 core-hours at 10M and 50 at 50M. `experiments/size/central.py` is ready for one, but has never run on one.
+
+## Hours for rows
+
+At 50M the plan gave a member 23 s of a visit's 145, and left 15 hours as a reserve against bad weather. A machine of 20 GFLOP/s takes 1,500 rows in that time.
+These are copies of 1.1M on seed 907, with the settings of the run at 50M:
+
+| Rows in a visit | As many for each weight at 50M | Pool | `gearbox` |
+| --- | --- | --- | --- |
+| 48 | 2,200 | 6 times | 96.55 |
+| 48 | 2,200 | 24 times | 96.40 |
+| 74 | 3,400 | 6 times | 97.57 |
+| 256 | 11,800 | 6 times | 98.86 |
+
+So half as many rows again gain a point on a slow machine. A larger pool, which would cost no time in a visit, gains nothing.
+
+**Decision:** until a member has time for a quarter of the planned rows, visits may fill 85% of their time. At 50M that gives it 36 s, and the passes take 43 hours for 39. Plans of 10M stay as they were, and so do those that expect many short outages.
+The fleet goes back to the shorter time whenever its visits would no longer fit into nine tenths of theirs. The rows' time is at most a quarter of a visit, since a step waits for slow members only 0.3 times as long as for most.
+This was not timed on real nodes at 50M. `test_spare_hours_go_to_the_rows_of_a_large_model_alone_and_only_while_they_are_spare` checks the rule.
 
 ## Forecasts from a smaller copy
 
 `skerry forecast --smaller` takes a second task file, and holds it to the real plan's cells, budget, time and rows for each weight. skerry cannot narrow a model by itself, and a random share of the rows is no smaller task, so the user states the copy.
-It gives no interval, since the runs above are too few for one.
+It gives no interval, since none that held on our runs would be of use. The real model ended 0.3 to 0.5 above its copies at 10M, 1.6 below at 50M with a whole plan, and 19 below with 401 passes.
+A copy has the real model's rows for each weight. It lacks the long plateau with which a large task begins, and nothing in the copy's own run shows how long that is.
 
 ## On the shipped code
 
@@ -169,9 +244,9 @@ With `cache`, it saves the passes twenty times, and a stopped trial goes on as i
 
 ## What to do next
 
-1. Run a whole plan at 50M, with 5,900 rows or more. That takes about four hours on 37 machines, or 1,200 core-hours, unless slow machines stop holding the others up.
+1. Run 50M again with the damping of steep directions, which shortened the opening plateau at 4.3M. That takes 900 core-hours. Then try fewer chosen rows against learning by heart, at 10M first.
 2. On a GPU, run `experiments/size/central.py` for the baselines, and then `python -m experiments.size.twin experiments/size/large.txt`, which has each idea by itself at 10M, and 50M.
-3. Give a large model's members more time for their rows. At 50M the plan allows 23 s of a visit's 145, and leaves 15 of its hours for passes unused.
+3. Find the transformer's true gap at 10M.
 
 ## Before: larger blocks (bug 122)
 

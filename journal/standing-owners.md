@@ -1,7 +1,7 @@
 # Standing owners, each with a standby
 
 **Decision:** each lot of whole passes stays with one owner, and a standby in another cell repeats every step. The state no longer travels with each pass.
-A small model in a large fleet cannot pay for that, so there the same code seats new owners for each visit. `merge/visits/` is the protocol, and it replaces [the first one](visits.md).
+A small model in a large fleet cannot pay for that, so there the same code seats new owners for each visit. `merge/align/visits/` is the protocol, and it replaces [the first one](visits.md).
 
 ## The problem
 

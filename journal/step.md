@@ -2,7 +2,7 @@
 
 **Decision:** whiten each matrix's remainder before it is sketched, by covariances that are learned from the totals. Damp the
 steepest directions once more, give every step the same length, and let a tensor's rate adapt under a ceiling that falls with the
-root of the run's length. A value takes 2 bits. The code is `learning/align/{whitening,descent,sketch,remainders}.py`.
+root of the run's length. A value takes 2 bits. The code is `passes/sketched/{whitening,descent,sketch,remainders}.py`.
 
 The step of [the first design](aligning.md) was tuned for 270 passes. In turns it needed a hand-set cap on its rates, and the study
 of turns gained several points from K-FAC statistics that it did not pay for.

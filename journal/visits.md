@@ -1,6 +1,6 @@
 # The protocol of whole passes: owners among the members, and one travelling state
 
-**Decision:** a cohort is a cell, the owners of a pass are members of that cell, and one copy of each part's state goes from cell to cell with every pass. `merge/visits/` is that protocol.
+**Decision:** a cohort is a cell, the owners of a pass are members of that cell, and one copy of each part's state goes from cell to cell with every pass. `merge/align/visits/` is that protocol.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The arithmetic of whole passes
 
 Sketched passes leave `gearbox` 7 points short of centralized training, and `wakes` 12 (`gap.md`). A study with entropies in place of bytes suggested passes that carry a whole
-gradient to an owner for each block. `whole/` is that arithmetic on real bytes. **This entry describes it at fbfdd4b,** with standing owners.
+gradient to an owner for each block. `merge/align/whole/` is that arithmetic on real bytes. **This entry describes it at fbfdd4b,** with standing owners.
 Since 6d71b5c [a state goes from cell to cell](visits.md), and [the step and its steering](steering-whole-passes.md) have changed. The coders, the views and BatchNorm are as below.
 Every figure is one run. Scores are accuracy, or 100 × R² for `wakes` and `loads`.
 

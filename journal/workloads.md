@@ -79,3 +79,19 @@ These are short runs, and such runs misjudged `provinces`. The sizes have not be
 
 `skerry baseline` converged on `logbooks` in 25,666 steps. After 35 minutes it was still in its first heats on `loads`, whose 17 million rows make those long, and still gaining on `pumps` and `narrow_gearbox`.
 So those three have baselines from `benchmarks/converged.py`. Four times the steps still gained 1.6, 0.7 and 3.3 points, so they are not converged.
+
+## The converged baselines
+
+On the hard workloads `skerry baseline` takes hours, so their baselines come from `python -m benchmarks.converged`. These are for 600 sites and seed 701, with steps of 1,024 rows:
+
+| Workload | After 12,000 steps | After 36,000 |
+| --- | --- | --- |
+| `gearbox` | 98.6 | 99.7 |
+| `narrow_gearbox` | 98.2, after 9,000 | 99.7 |
+| `pumps`, balanced accuracy | 99.1 | 99.1 |
+| `loads`, 100 × R² | 98.5 | 99.0 |
+| `wakes`, 100 × R², with `--decay 5e-5` | 99.0 | 99.3 |
+
+**All but `pumps` may still be rising,** so gaps to them are lower bounds. `logbooks` scores 100.0, and `benchmarks/baselines/` has other workloads without Muon.
+
+Earlier figures for `digits`, `places` and `provinces` can be slightly flattered, since the seal saw some of their test rows.

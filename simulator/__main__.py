@@ -9,9 +9,9 @@ from typing import Any
 
 import click
 
-from simulator import healing, visit_faults, weather
+from simulator import associates, healing, visit_faults, weather
 from simulator.fleet import Event
-from simulator.plans import HOUR_S, Setting
+from simulator.plans import Setting
 from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
 from skerry.fleet.cells import CELL_SIZE
@@ -25,15 +25,25 @@ def _parse_seeds(text: str) -> range:
 
 
 def _run(
-    seed: int, small: bool, finish: bool, churn: bool, whole: bool, lasting: bool, heals: bool
+    seed: int,
+    small: bool,
+    finish: bool,
+    churn: bool,
+    whole: bool,
+    lasting: bool,
+    heals: bool,
+    admits: bool,
+    steer: bool,
 ) -> tuple[Outcome, list[Event]]:
+    if admits:
+        return associates.run_seed(seed, whole=whole, steer=steer)
     if heals:
         return healing.run_seed(seed, whole=whole)
     if lasting:
         return visit_faults.run_lasting(seed)
     if churn:
         return weather.run_seed(seed, whole=whole)
-    return (visit_faults.run_seed if whole else run_seed)(seed, small=small, finish=finish)
+    return (visit_faults.run_seed if whole else run_seed)(seed, small=small, finish=finish, steer=steer)
 
 
 def _outcome(seed: int, *kinds: bool) -> Outcome:
@@ -49,12 +59,14 @@ def _outcome(seed: int, *kinds: bool) -> Outcome:
 )
 @click.option("--small", is_flag=True, help="Give nine models in ten 200,000 parameters, and not a million.")
 @click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
+@click.option("--steer", is_flag=True, help="Also pause, resume and extend each run, at moments like those of faults.")
 @click.option("--churn", is_flag=True, help="Instead, sites come and go for ever, and the fleet must seal in time.")
 @click.option("--whole", is_flag=True, help="Align with whole passes, and aim most faults at their visits.")
 @click.option(
     "--lasting", is_flag=True, help="Instead, strike one site in whole passes for a day. No seal may be late."
 )
 @click.option("--healing", "heals", is_flag=True, help="Instead, one fault that heals, beside a twin without it.")
+@click.option("--admit", "admits", is_flag=True, help="Add sites that receive or relay, and admit some at any moment.")
 @click.pass_context
 def main(
     context: click.Context,
@@ -68,11 +80,13 @@ def main(
     whole: bool,
     lasting: bool,
     heals: bool,
+    admits: bool,
+    steer: bool,
 ) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
-    kinds = small, finish, churn, whole, lasting, heals
+    kinds = small, finish, churn, whole, lasting, heals, admits, steer
     if seed is not None:
         outcome, history = _run(seed, *kinds)
         lines = [*(history if trace else ()), outcome.setting, *outcome.summary, outcome.broken or outcome.ending]
@@ -124,6 +138,7 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--parameters", default=5_000_000, help="The link is scaled with them, so that a model takes 800 s.")
 @click.option("--layer-width", default=0, help="Of square layers, of which only a core is averaged. 0 is one matrix.")
 @click.option("--budget", default=5.0, help="In models.")
+@click.option("--duration", type=parse_duration, default="72h")
 @click.option("--hubs", default=0, help="Sites that are unmetered, and have 25 times the link.")
 @click.option("--offline", type=parse_share, default="15%")
 @click.option("--spell", type=parse_duration, default="5min", help="The mean.")
@@ -136,15 +151,18 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--told", is_flag=True, help="Tell the planner the share and the spells.")
 @click.option("--slow", type=parse_share, default="0%", help="Their arithmetic takes ten times as long.")
 @click.option("--whole", is_flag=True, help="Align with whole passes.")
+@click.option("--refresh", is_flag=True, help="With steps = 0.")
 @click.option("--passes", type=int, help="The most that a site takes part in.")
 @click.option("--parts", type=int, help="By default as many as a model of that size has.")
+@click.option("--visits", type=int, help="Stop after so many, and tell how they went.")
 @click.option("--cell-size", default=CELL_SIZE)
 @click.option("--seed", default=0)
 @click.option("--trace", type=click.Path(path_type=Path), help="Write every site's events to this file.")
 @click.pass_context
 def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed: int, **given: Any) -> None:
-    """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
-    setting = Setting(sites, given["cell_size"], parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
+    """One run under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
+    setting = Setting(sites, given["cell_size"], parameters, duration_s=given["duration"], steps=4, coarse=True)
+    setting = replace(setting, steps=0, coarse=False) if given["refresh"] else setting
     setting = replace(setting, passes=given["passes"], turns="whole" if given["whole"] else "sketch")
     setting = replace(setting, layer_width=given["layer_width"], budget_models=given["budget"], hubs=given["hubs"])
     if given["told"]:
@@ -153,8 +171,8 @@ def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed:
     from_s = plan.cutoff_s + (2 * forecast(plan).commit_window_s if given["calm_average"] else -given["lead"])
     sky = weather.Weather(given["spell"], given["offline"], given["kind"], from_s, given["away"], given["slow"])
     sky = replace(sky, region_s=given["region"], dead_share=given["dead"])
-    broken = weather.measure(plan, sky, seed, click.echo, given["parts"], given["trace"])
-    click.echo(broken or "in time")
+    broken = weather.measure(plan, sky, seed, click.echo, given["parts"], given["trace"], given["visits"])
+    click.echo(broken or ("stopped" if given["visits"] else "in time"))
     context.exit(bool(broken))
 
 

@@ -15,7 +15,8 @@ from skerry.formats.align import TurnReport
 from skerry.formats.chunks import index_of, name_of
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
-from skerry.merge.align.trainer_port import Again, Begin, End, Offer, Totals, TrainerPort
+from skerry.merge.align.dialogue import Again, Begin, End, Offer, Totals
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.tensors.correction import correction_bytes
 
 
@@ -73,6 +74,7 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 assert learner.has_average.is_set()
                 before, shapers = passes_in(correction) if correction else 0, [sites_in(state, 0, b"")]
                 offer, base = Offer(tag), name_of(index_of(correction)).hex() if correction else None
+                shapers[0] |= annals.closings.get(base, 0)  # which leaves no state
             case Totals(totals, _, lineage, missed):
                 heard = [sites_in([total], offer.passes, offer.lineage) for total in totals]
                 assert missed == [slice for slice, sites in enumerate(heard) if not sites >> site & 1]
@@ -90,6 +92,8 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 report = TurnReport(offer.passes, 1, *losses)
                 kept = shapers[-1 - report.undone]
                 state = [] if turn.is_closing else [encode(0, b"", kept, state_bytes)]
+                if turn.is_closing:
+                    annals.closings[name_of(index_of(correction)).hex()] = kept
                 emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=kept, base_digest=base)
                 offer = replace(offer, addends=None, report=report, handover=(correction, state))
                 continue

@@ -1,11 +1,13 @@
 """What every state and view of whole passes is really made of. Messages carry only names, which are looked up here."""
 
+import math
 import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
 from skerry.formats.plan import Plan
 from skerry.formats.visits import Lineage
+from skerry.tensors.cutting import block_shapes, runs
 
 
 class Steering(NamedTuple):
@@ -41,6 +43,7 @@ class Annals:
         self.sizes = sizes  # of the parts
         self.states = [PartState(part) for part in range(len(sizes))]  # a state's name is its place
         self.corrections: dict[str, list[PartState]] = {}
+        self.closings: dict[str | None, int] = {}  # a bit for each site that has shaped such a correction
         self.steerings = 0
         self.most_passes = 0  # of either kind, in any weights
         self.turnout: dict[int, int] = {}  # a bit for each site that was in the sketched pass of that number
@@ -105,6 +108,10 @@ def part_sizes(plan: Plan, parts: int | None) -> list[int]:
     """As in a real model, the last is small."""
     if not (plan.align and plan.align.visits):
         return []
-    weights, most = plan.layout.size, plan.align.visits.settings.block_values
+    weights, settings = plan.layout.size, plan.align.visits.settings
+    most = settings.block_values
+    if len(plan.layout.tensors) > 1:
+        blocks = (math.prod(shape) for tensor in plan.layout.tensors for shape in block_shapes(tensor.shape, settings))
+        most = max(map(sum, runs(blocks, settings)))
     shares = [*[4] * (parts - 1 if parts else round(weights / most)), 1]
     return [weights * share // sum(shares) for share in shares]

@@ -23,6 +23,7 @@ from skerry.daemon.site import Site
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Manifest, Record, contribution_digest
 from skerry.formats.messages import Memory
+from skerry.formats.orders import Extend
 from skerry.formats.series import TOTALS_PREFIX, copy_series, piece_key
 from skerry.merge.keeping.sender import LATE_DOWNLOADS, billed_bytes
 from skerry.merge.seal.stage import AWAITS_CANDIDATE, AWAITS_SEALED
@@ -44,6 +45,7 @@ class Checks:
         self._faults: list[str] = []  # seen inside a site's own task, where raising would only stop that site
         self._pieces: dict[tuple[int, bytes], list[bytes]] = {}  # of every contribution that was ever frozen
         self._sent_before: dict[int, tuple[int, int, int]] = {}  # for aligning, for all else, and too much
+        self._caps = [site.budget_bytes for site in fleet.plan.everyone]  # as far as each has ever heard
         self.seal = SealChecks(fleet)
         fleet.watchers.append(self._watch)
 
@@ -71,7 +73,7 @@ class Checks:
         """After healing, everyone finishes, or waits for a contribution whose holders are gone. Says which."""
         fleet = self._fleet
         decisions = [event.fields["outcome"] for event in fleet.events("decided")]
-        if "contributed" not in decisions and len(self._decided) == len(fleet.machines):
+        if "contributed" not in decisions and len(self._decided) == len(fleet.plan.sites):
             for machine in (m for m in fleet.machines if m.incarnation and not m.failure):
                 last_start = fleet.events("started", machine.site)[-1]
                 knows = any(event.time_s >= last_start.time_s for event in fleet.events("manifest", machine.site))
@@ -184,6 +186,11 @@ class Checks:
                     require(first == event.fields, f"one decision: {first}, and then {event.fields}")
                 case "saved", {"keepers": keepers, "digest": digest}:
                     self._saved_means_three_disks(machine.site, keepers, bytes.fromhex(digest))
+                case "extended", {"budget_bytes": cap_bytes}:
+                    ordered = (deed.budget_bytes for deed in self._fleet.deeds if isinstance(deed, Extend))
+                    most_bytes = max([self._plan.site(machine.site).budget_bytes, *ordered])
+                    require(cap_bytes <= most_bytes, f"orders: site-{machine.site} has a cap of {cap_bytes}")
+                    self._caps[machine.site] = max(self._caps[machine.site], cap_bytes)
                 case "visits_over", _:
                     self.seal.note_visits_over()
                 case "sealed", _:
@@ -208,10 +215,11 @@ class Checks:
     def _saved_means_three_disks(self, site: int, keepers: tuple[str, ...], digest: bytes) -> None:
         peers = {self._index[keeper] for keeper in keepers} - {site}
         require(len(peers) >= KEEPERS, f"saved: site-{site} counts {keepers} as three peers")
+        keys = self._keys(site, digest)
         for peer in sorted(peers):
             writes = [platter for owner, platter in self._fleet.platters if owner == peer]
             require(
-                any(all(key in platter.values for key in self._keys(site, digest)) for platter in writes),
+                any(all(key in platter.values for key in keys) for platter in writes),
                 f"saved: site-{peer} acknowledged site-{site} without its bytes on disk",
             )
             require(
@@ -227,19 +235,17 @@ class Checks:
         )
 
     def _stays_within_budget(self) -> None:
-        for site, sent in zip(self._plan.sites, self._fleet.network.sent_bytes, strict=True):
-            require(
-                sent.total() <= site.budget_bytes, f"budget: {site.name} sent {sent.total()} of {site.budget_bytes}"
-            )
+        for site, sent, cap_bytes in zip(self._plan.everyone, self._fleet.network.sent_bytes, self._caps, strict=True):
+            require(sent.total() <= cap_bytes, f"budget: {site.name} sent {sent.total()} of {cap_bytes}")
 
     def _aligning_spares_the_seal(self, site: int) -> None:
         """At each of a site's events. Once it has no room, it may still acknowledge a few of its peers' calls."""
-        budget = self._plan.budget.scaled(self._plan.sites[site].budget_bytes)
+        budget = self._plan.budget.scaled(self._plan.site(site).budget_bytes)
         sent = self._fleet.network.sent_bytes[site]
         aligning_bytes = sent[Purpose.PASSES] + sent[Purpose.HANDOVER]
         earlier_bytes, other_bytes, over_bytes = self._sent_before.get(site, (0, 0, 0))
         held_bytes = budget.untouched_bytes + budget.last_reserve_bytes + budget.seal_bytes
-        room_bytes = self._plan.sites[site].budget_bytes - held_bytes - other_bytes
+        room_bytes = self._caps[site] - held_bytes - other_bytes
         over_bytes += max(0, aligning_bytes - max(earlier_bytes, room_bytes))
         self._sent_before[site] = aligning_bytes, sent.total() - aligning_bytes, over_bytes
         require(over_bytes <= budget.margin_bytes, f"aligning: site-{site} sent {over_bytes} of the seal's bytes")
@@ -302,6 +308,8 @@ class Checks:
         for event in self._fleet.events("finished"):
             told = [notice.fields["reason"] for notice in self._fleet.events("excluded", event.site)]
             expected = ("excluded", {reasons[event.site]}) if event.site in reasons else ("contributed", set())
+            if (site := self._plan.site(event.site)).role:
+                expected = "shaped" if site.name in self._fleet.finals[0].manifest.shaped_by else "received", set()
             require((event.fields["outcome"], set(told)) == expected, f"told: site-{event.site} heard {told}")
 
     def _has_restarted_too_often(self, machine: Machine) -> bool:
@@ -336,6 +344,7 @@ class Checks:
 
 
 def _has_decision(platter: Platter, site: int, digest: bytes) -> bool:
-    versions = [stored for _, entries in platter.history if (stored := entries.get(f"cell/{site}"))]
-    slots = [msgspec.msgpack.decode(stored, type=Memory).slots.get(site) for stored in versions]
+    key = f"cell/{site}"
+    versions = (stored for _, entries in reversed(platter.history) if (stored := entries.get(key)))
+    slots = (msgspec.msgpack.decode(stored, type=Memory).slots.get(site) for stored in versions)
     return any(slot and isinstance(slot.decided, Record) and slot.decided.digest == digest for slot in slots)

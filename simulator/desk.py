@@ -13,8 +13,8 @@ from skerry.formats.chunks import index_of, name_of
 from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
+from skerry.merge.align.visits import shifts
 from skerry.merge.desk import Told, ViewName
-from skerry.merge.visits import shifts
 from skerry.storage.disk import Disk
 
 VIEWS = "views"

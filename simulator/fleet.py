@@ -8,9 +8,12 @@ import gc
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
+from functools import partial
 from random import Random
 from typing import Any, Literal, NamedTuple, TypeVar
 from unittest import mock
+
+import msgspec
 
 from simulator import aligner
 from simulator.annals import Annals, part_sizes
@@ -35,15 +38,18 @@ from skerry.daemon.site import Site
 from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import FULL_TRAINING, Flaw, Manifest
-from skerry.formats.messages import Gossip, Order
+from skerry.formats.messages import Gossip
+from skerry.formats.orders import Admit, Deed, Order, Terms
 from skerry.formats.plan import Plan
 from skerry.formats.task_version import TaskVersion
+from skerry.planning.extension import bought
 from skerry.tensors.state import State
 from skerry.waiting import Signal, race, until
 
 T = TypeVar("T")
 TrainerFault = Literal["fails", "hangs", "bad batches"]
 GENUINE = bytes(64)  # stands for the observer's signature
+CERTIFICATE_BYTES = 320
 SYNC_S = 0.001, 0.02  # the range of an fsync
 FREEZE_S = 0.05, 0.5
 MOST_CALLS_A_PAIR = 20_000  # callbacks for each site and neighbour; about twenty times the usual
@@ -121,6 +127,7 @@ class Incarnation:
             training=machine.training,
         )
         self.task = RunTask(machine.task)
+        plan, admission = fleet.bundle_of(machine.site)
         host = Host(
             self.transport,
             self.control_db,
@@ -131,9 +138,12 @@ class Incarnation:
             _offload,
             self._emit,
             _is_genuine,
+            _is_genuine,
+            buy=partial(bought, fleet.plan),
+            admission=admission,
             task=self.task,
         )
-        self.site = site = Site(fleet.plan, machine.site, host)
+        self.site = site = Site(plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
         self._relay = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._relay.follow)
@@ -161,7 +171,8 @@ class Incarnation:
                 self.process.call_soon(self.process.crash)
 
     async def _train(self) -> None:
-        await asyncio.gather(self._gossip(), self._align())
+        own = self._fleet.plan.site(self._machine.site)
+        await asyncio.gather(*([] if own.role else [self._gossip()]), *([self._align()] if own.has_rows else []))
 
     async def _gossip(self) -> None:
         await self.site.caught_up.wait()
@@ -220,11 +231,12 @@ class Fleet:
         self.annals = Annals(part_sizes(plan, parts))
         self.topology = Topology(plan.cells)
         self.cutoff_s = plan.cutoff_s  # the earliest that the observer has ordered
+        self.deeds: list[Deed] = []  # all that it has ordered
         self.random = Random(seed)
         self.timeline = Timeline()
-        self.timeline.calls_left = MOST_CALLS_A_PAIR * len(plan.sites) * (len(plan.cells[0]) + len(plan.cells))
+        self.timeline.calls_left = MOST_CALLS_A_PAIR * len(plan.everyone) * (len(plan.cells[0]) + len(plan.cells))
         self.network = Network(self.timeline, plan, Random(self.random.getrandbits(64)))
-        self.machines = [Machine(i, Link(site.up_bytes_s, site.down_bytes_s)) for i, site in enumerate(plan.sites)]
+        self.machines = [Machine(i, Link(site.up_bytes_s, site.down_bytes_s)) for i, site in enumerate(plan.everyone)]
         self.clones: list[Machine] = []
         self.platters: list[tuple[int, Platter]] = []  # every disk that a site has ever had
         self.history: list[Event] = []
@@ -236,6 +248,19 @@ class Fleet:
     @property
     def now_s(self) -> float:
         return self.timeline.now_s
+
+    @property
+    def terms(self) -> Terms:
+        """Of the orders so far, whoever has heard of them."""
+        return Terms.of(self.deeds)
+
+    def bundle_of(self, site: int) -> tuple[Plan, tuple[Order, ...]]:
+        """Only an admitted site knows of admissions: of its own, and of the earlier ones."""
+        admitted = self.plan.admitted or ()
+        if (known := site + 1 + len(admitted) - len(self.machines)) <= 0:
+            return msgspec.structs.replace(self.plan, admitted=msgspec.UNSET), ()
+        order = Order(Admit(site, self.plan.site(site), ("", 0)), bytes(CERTIFICATE_BYTES), GENUINE)
+        return msgspec.structs.replace(self.plan, admitted=admitted[:known]), (order,)
 
     def record(self, machine: Machine, name: str, /, **fields: object) -> None:
         self.history.append(event := Event(self.now_s, machine.site, name, fields))
@@ -291,23 +316,23 @@ class Fleet:
 def simulate(
     plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec, parts: int | None = None
 ) -> Iterator[Fleet]:
-    """A fleet whose sites all start within the first seconds of the run."""
+    """A fleet whose sites all start within the first seconds of the run, except those that are to be admitted."""
     fleet = Fleet(plan, seed, codec_type(plan), parts)
     with (
         mock.patch("skerry.merge.merge.Codec.of", lambda _: fleet.codec),
-        mock.patch("skerry.merge.align.rounds.add", aligner.add_terms),
-        mock.patch("skerry.merge.align.rounds.len", true_length, create=True),
+        mock.patch("skerry.merge.align.turns.rounds.add", aligner.add_terms),
+        mock.patch("skerry.merge.align.turns.rounds.len", true_length, create=True),
         mock.patch("skerry.merge.merge.correction.apply", apply_correction),
         mock.patch("skerry.merge.keeping.sender.len", true_length, create=True),  # these price what they send
-        mock.patch("skerry.merge.visits.stage.len", true_length, create=True),
-        mock.patch("skerry.merge.visits.calls.len", true_length, create=True),
+        mock.patch("skerry.merge.align.visits.stage.len", true_length, create=True),
+        mock.patch("skerry.merge.align.visits.calls.len", true_length, create=True),
         mock.patch("skerry.merge.chunks.len", true_length, create=True),
         mock.patch("skerry.formats.chunks.len", true_length, create=True),
     ):
         thresholds = gc.get_threshold()
         gc.set_threshold(200_000)  # most of a run's objects live to its end, and looking them over doubles its cost
         try:
-            for machine in fleet.machines:
+            for machine in fleet.machines[: len(plan.everyone) - len(plan.admitted or ())]:
                 fleet.timeline.at(fleet.random.uniform(0, 2), fleet.start, machine)
             yield fleet
         finally:

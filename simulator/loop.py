@@ -25,6 +25,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
+from skerry.stopwatch import Stopwatch
+
 CALLS_A_SLICE = 50
 
 
@@ -33,9 +35,7 @@ class Call:
 
     __slots__ = ("args", "callback", "due_s", "process")
 
-    def __init__(
-        self, process: "Process", callback: Callable[..., object], args: tuple[Any, ...], due_s: float
-    ) -> None:
+    def __init__(self, process: "_Loop", callback: Callable[..., object], args: tuple[Any, ...], due_s: float) -> None:
         self.process = process
         self.callback: Callable[..., object] | None = callback
         self.args = args
@@ -60,15 +60,15 @@ class Timeline:
         self.serials = itertools.count()
         self.ready: deque[Call] = deque()
         self.timers: list[tuple[float, float, int, Call]] = []
-        self.processes: list[Process] = []
+        self.processes: list[_Loop] = []
         self.errors: list[BaseException] = []
         self.nature = Process(self)  # runs the network, the disks and the faults, and never fails
 
     def at(self, time_s: float, callback: Callable[..., object], *args: object) -> Call:
-        return self.nature.call_at(time_s, callback, *args)
+        return self.nature.at(time_s, callback, *args)
 
     def after(self, delay_s: float, callback: Callable[..., object], *args: object) -> Call:
-        return self.nature.call_at(self.now_s + delay_s, callback, *args)
+        return self.nature.at(self.now_s + delay_s, callback, *args)
 
     def run(self, until_s: float, stop: Callable[[], bool] = lambda: False) -> None:
         """Advance to `until_s`, or to the first instant at the end of which `stop()` holds."""
@@ -121,7 +121,7 @@ class Timeline:
 
 
 class _Task(asyncio.Task[Any]):
-    def __init__(self, coroutine: Coroutine[Any, Any, Any], process: "Process", **options: Any) -> None:
+    def __init__(self, coroutine: Coroutine[Any, Any, Any], process: "_Loop", **options: Any) -> None:
         self._serial = next(process.timeline.serials)
         super().__init__(coroutine, loop=process, **options)
 
@@ -129,7 +129,7 @@ class _Task(asyncio.Task[Any]):
         return self._serial
 
 
-class Process(asyncio.BaseEventLoop):
+class _Loop(asyncio.BaseEventLoop):
     """One process's event loop. Its monotonic clock has an origin of its own, and runs on through a pause."""
 
     def __init__(self, timeline: Timeline, origin_s: float = 0.0) -> None:
@@ -205,14 +205,15 @@ class Process(asyncio.BaseEventLoop):
         return self.timeline.now_s + self.origin_s
 
     def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
+        if context is not None:
+            callback, args = context.run, (callback, *args)
         self.timeline.ready.append(call := Call(self, callback, args, 0.0))
         return call
 
     def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
-        return self._add_timer(self.time() + delay, callback, args)
-
-    def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
-        return self._add_timer(when, callback, args)
+        if context is not None:
+            callback, args = context.run, (callback, *args)
+        return self._add_timer(self.timeline.now_s + self.origin_s + delay, callback, args)
 
     def _add_timer(self, when: float, callback: Callable[..., object], args: tuple[Any, ...]) -> Call:
         call = Call(self, callback, args, when)
@@ -239,6 +240,10 @@ class Process(asyncio.BaseEventLoop):
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         """Reached only from finalisers, whose timing is not replayable. `prune` finds the same errors."""
+
+
+class Process(Stopwatch, _Loop):  # type: ignore[misc]
+    """As in a daemon, `skerry pause` can stop its time."""
 
 
 def settle(future: asyncio.Future[Any], outcome: object) -> None:

@@ -76,10 +76,10 @@ class Network:
 
     def __post_init__(self) -> None:
         self.one_way_s = self.plan.link.round_trip_s / 2
-        self.listeners: list[list[Any]] = [[] for _ in self.plan.sites]  # the transports at each site's address
+        self.listeners: list[list[Any]] = [[] for _ in self.plan.everyone]  # the transports at each site's address
         self.dark: set[int] = set()  # sites without power, whose kernel does not even refuse a connection
         self.offline: set[int] = set()  # cut off from everyone, without the cost of looking through so many cuts
-        self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all restarts and copies
+        self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.everyone]  # in all lives and copies
 
     def lossy_s(self, size_bytes: int, *, is_last: bool) -> float:
         """How long lost packets keep a connection busy with these bytes.

@@ -1,17 +1,19 @@
-"""The observer's part in `skerry finish`, without its clock and its connections."""
+"""The observer's part in `skerry finish`, `pause`, `resume` and `extend`, without its clock and its connections."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from random import Random
 
 import msgspec
 
-from simulator.fleet import GENUINE, Fleet
-from skerry.formats.messages import ORDERER, Finish, Order
+from simulator.broken import require
+from simulator.fleet import CERTIFICATE_BYTES, GENUINE, Fleet
+from skerry.daemon.site import Site
+from skerry.formats.messages import ORDERER, Trade
+from skerry.formats.orders import Deed, End, Extend, Order, Pause, Resume
 from skerry.net.transport import Refusal
 from skerry.planning.forecast import forecast
-
-CERTIFICATE_BYTES = 320
 
 
 def give_order(
@@ -25,19 +27,58 @@ def give_order(
     excused: tuple[int, ...] = (),
     number: int = 0,
 ) -> None:
-    """Hand it to one site, if that is running. The real command tells three, so this is the harder case."""
-    machine = fleet.machines[site]
-    signature = b"forged" if forged else GENUINE
-    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), signature, quick, gives_up, excused, number)
+    """Hand it to one site, if that is running. The real command tells three or more, so this is the harder case."""
+    give(fleet, site, End(cutoff_s, quick, gives_up, excused, number), forged=forged)
+
+
+def give(fleet: Fleet, site: int, deed: Deed, *, forged: bool = False) -> None:
+    machine, order = fleet.machines[site], Order(deed, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE)
+    if isinstance(deed, End) and not forged:
+        fleet.cutoff_s = min(fleet.cutoff_s, deed.cutoff_s)
     if not forged:
-        fleet.cutoff_s = min(fleet.cutoff_s, cutoff_s)
+        fleet.deeds.append(deed)
 
     async def deliver() -> None:
         with suppress(Refusal):
-            await transport.handler(ORDERER, msgspec.msgpack.encode(Finish(order)))
+            await transport.handler(ORDERER, msgspec.msgpack.encode(Trade(orders=(order,))))
 
     if (incarnation := machine.incarnation) and (transport := incarnation.transport) in fleet.network.listeners[site]:
         incarnation.process.create_task(deliver())
+
+
+def pause(fleet: Fleet, sites: Iterable[int]) -> Pause:
+    deed = Pause(len(fleet.terms.pauses), fleet.now_s + fleet.plan.link.patience_s)
+    for site in sites:
+        give(fleet, site, deed)
+    return deed
+
+
+def resume(fleet: Fleet, sites: Iterable[int], paused: Pause) -> None:
+    for site in sites:
+        give(fleet, site, Resume(paused, fleet.now_s + fleet.plan.link.patience_s))
+
+
+def repeat_orders(fleet: Fleet) -> None:
+    """As an operator does whose order may have been lost with the few sites that took it."""
+    deeds = [deed for deed in dict.fromkeys(fleet.deeds) if not isinstance(deed, End)]
+    for machine in fleet.running()[:1] if deeds else ():
+        fleet.run_for(fleet.plan.link.patience_s)  # or a site that has just started is not listening yet
+        for deed in reversed(deeds):
+            give(fleet, machine.site, deed)
+
+
+def check_orders(fleet: Fleet) -> None:
+    """At the end, each site's budget, deadline and clock show every genuine order once. The sums are made anew here."""
+    extensions = [deed for deed in fleet.deeds if isinstance(deed, Extend)]
+    by_s, budget_bytes = (max([0, *(getattr(deed, name) for deed in extensions)]) for name in ("by_s", "budget_bytes"))
+    pauses_s = {deed.pause.number: deed.at_s - deed.pause.at_s for deed in fleet.deeds if isinstance(deed, Resume)}
+    for machine in fleet.running() if extensions or pauses_s else ():
+        assert machine.incarnation
+        status = machine.incarnation.ask(Site.status)
+        found = status.budget_bytes, status.extended_s, round(status.paused_s), status.is_paused
+        cap_bytes = max(budget_bytes, fleet.plan.site(machine.site).budget_bytes)
+        expected = cap_bytes, by_s, round(sum(pauses_s.values())), False
+        require(found == expected, f"orders: {status.site} stands at {found}, and not at {expected}")
 
 
 def draw_orders(fleet: Fleet, random: Random) -> None:

@@ -7,15 +7,17 @@ from random import Random
 from typing import Literal
 from unittest import mock
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from skerry.fleet.cells import CELL_SIZE, Topology
 from skerry.fleet.config import Precision, Turns
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.plan import UNMETERED_BYTES, Plan, SitePlan
+from skerry.formats.plan import UNMETERED_BYTES, Plan, SitePlan, SiteRole
 from skerry.formats.structure import Cut, Feed, Structure
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
+from skerry.planning.serving import as_associate
 from skerry.planning.visits import VisitCosts
 
 START_UNIX_S = 1_800_000_000.0
@@ -52,6 +54,8 @@ class Setting:
     poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
     shift_cells: int = Split.shift_cells
     hubs: int = 0  # the last so many are unmetered, and have 25 times the link
+    roles: tuple[SiteRole, ...] = ()  # of associates in the plan. One that relays is unmetered too
+    admitted: tuple[SiteRole, ...] = ()  # of those that only their own bundles know
 
     def plan(self) -> Plan:
         seating = mock.patch.object(VisitCosts, "is_standing", self.is_standing)
@@ -65,6 +69,7 @@ class Setting:
         return replace(
             plan,
             sites=tuple(replace(site, budget_bytes=site.budget_bytes + spare_bytes) for site in plan.sites),
+            admitted=tuple(as_associate(plan, site) for site in self._associates()[len(self.roles) :]) or UNSET,
             budget=replace(plan.budget, merge_bytes=plan.budget.merge_bytes + spare_bytes),
         )
 
@@ -74,6 +79,12 @@ class Setting:
         names = [f"{layer}.weight" for layer in range(round(self.parameters / side**2))]
         cuts = tuple(Cut(name, rows=True, feeds=(Feed(0, 1, side),)) for name in names)
         return Layout(tuple(TensorSpec(name, (side, side), "float32") for name in names), Structure(cuts))
+
+    def _associates(self) -> tuple[SitePlan, ...]:
+        budget_bytes, rate_bytes_s = round(self.budget_models * self._layout().model_bytes), self.rate_bytes_s
+        roles = enumerate((*self.roles, *self.admitted), self.sites)
+        sites = (SitePlan(f"site-{n}", "", budget_bytes, rate_bytes_s, rate_bytes_s, role=role) for n, role in roles)
+        return tuple(replace(_unmetered(site), role="relays") if site.role == "relays" else site for site in sites)
 
     def _planned(self) -> Plan:
         layout = self._layout()
@@ -88,6 +99,7 @@ class Setting:
             PlanRequest(
                 name="simulated",
                 sites=sites,
+                associates=self._associates()[: len(self.roles)],
                 layout=layout,
                 initial_digest="",
                 start_unix_s=START_UNIX_S,

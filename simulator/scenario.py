@@ -15,11 +15,12 @@ from simulator.faults import DiskFate, Heal, Trouble
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.loop import Livelock
 from simulator.network import Noise
-from simulator.orders import draw_orders
+from simulator.orders import check_orders, draw_orders, give, pause, repeat_orders, resume
 from simulator.plans import HOUR_S, Setting
 from simulator.stand_ins import Loss
 from simulator.summary import summary
 from skerry.fleet.cells import KEEPERS, majority
+from skerry.formats.orders import Extend
 from skerry.planning.forecast import forecast
 
 LONGEST_FAULT_S = 24 * HOUR_S
@@ -105,7 +106,7 @@ class Storm:
         self._window_s, self._align_s = expected.commit_window_s, expected.window_s - expected.commit_window_s
         self._unhealed = 0
         self._gone: set[int] = set()
-        self._over = False
+        self._over, self._steering = False, random
         kinds: dict[Callable[[int], Heal], int] = {
             self._crash: 8,
             self._crash_at_an_operation: 6,
@@ -144,6 +145,34 @@ class Storm:
         self._over = True
         while self._unhealed:
             self._fleet.run_for(self._window_s)
+        repeat_orders(self._fleet)
+
+    def steer(self, random: Random) -> None:
+        """Pauses and extensions come like faults, each to a few sites. Some are forged, and some are given twice."""
+        self._steering = random
+        for kind in random.choices([self._pause, self._extend], k=random.randint(1, 4)):
+            self._schedule(kind)
+
+    def _pause(self, site: int) -> Heal:
+        if self._fleet.terms.is_paused:
+            return lambda: None
+        self._fleet.record(self._fleet.machines[site], "FAULT order to pause")
+        paused = pause(self._fleet, self._told())
+        return lambda: resume(self._fleet, self._told(), paused)
+
+    def _extend(self, site: int) -> Heal:
+        fleet, random = self._fleet, self._steering
+        budget_bytes = round(random.choice([0, 1.02, 1.1]) * fleet.plan.site(site).budget_bytes)
+        deed = Extend(random.choice([0, 1]) * random.uniform(0, self._align_s), budget_bytes)
+        fleet.record(fleet.machines[site], "FAULT order to extend", deed=deed)
+        for told in self._told():
+            give(fleet, told, deed)
+            give(fleet, told, Extend(HOUR_S, 2 * budget_bytes), forged=True)
+        return lambda: give(fleet, site, deed)
+
+    def _told(self) -> list[int]:
+        sites = [machine.site for machine in self._fleet.running()] or [0]
+        return self._steering.sample(sites, min(len(sites), self._steering.randint(1, 3)))
 
     def check_cost(self) -> None:
         """Of the faults, once the fleet has finished."""
@@ -335,8 +364,10 @@ class Storm:
         return self.trouble.crash(site)
 
 
-def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
-    return unexcused(*run_once(seed, small, finish=finish))
+def run_seed(
+    seed: int, *, small: bool = False, finish: bool = False, steer: bool = False
+) -> tuple[Outcome, list[Event]]:
+    return unexcused(*run_once(seed, small, finish=finish, steer=steer))
 
 
 def unexcused(outcome: Outcome, history: list[Event]) -> tuple[Outcome, list[Event]]:
@@ -346,7 +377,9 @@ def unexcused(outcome: Outcome, history: list[Event]) -> tuple[Outcome, list[Eve
     return outcome, history
 
 
-def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = False) -> tuple[Outcome, list[Event]]:
+def run_once(
+    seed: int, small: bool, spare_models: float = 0, *, finish: bool = False, steer: bool = False
+) -> tuple[Outcome, list[Event]]:
     random = Random(seed)
     setting = replace(draw_setting(random, small=small), spare_models=spare_models)
     with simulate(setting.plan(), seed) as fleet:
@@ -354,22 +387,30 @@ def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = 
         fleet.loss = draw_loss(Random(f"losses {seed}"))
         if finish:
             draw_orders(fleet, Random(f"orders {seed}"))
-        return judge(seed, setting, fleet, Checks(fleet), Storm(fleet, random))
+        checks, storm = Checks(fleet), Storm(fleet, random)
+        if steer:
+            storm.steer(Random(f"steering {seed}"))
+        return judge(seed, setting, fleet, checks, storm)
 
 
-def judge(seed: int, setting: Setting, fleet: Fleet, checks: Checks, storm: Storm) -> tuple[Outcome, list[Event]]:
+def judge(
+    seed: int, setting: Setting, fleet: Fleet, checks: Checks, storm: Storm, *more: Callable[[Fleet], None]
+) -> tuple[Outcome, list[Event]]:
     broken, ending = None, "broken"
     try:
         storm.run()
         fleet.finish(SETTLING_S)
         fleet.run_for(HOUR_S)
         checks.safety(storm.trouble.harmed)
+        for check in more:
+            check(fleet)
         verdict = checks.progress()
         if verdict == "finished":
             checks.survivors_are_saved(SETTLING_S)
             checks.safety(storm.trouble.harmed)
             checks.seal.came_in_time()
             storm.check_cost()
+            check_orders(fleet)
         ending = verdict
     except Broken as error:
         broken = error.with_traceback(None)

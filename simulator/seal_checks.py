@@ -20,6 +20,7 @@ from skerry.formats.messages import Ballot, Memory
 from skerry.formats.series import piece_key
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S
 from skerry.merge.seal.verdict import FORGOTTEN_LOSS
+from skerry.planning.extension import bought
 
 ENOUGH_PASSES = 0.9  # of the planned ones
 ECHO = 4
@@ -88,9 +89,11 @@ class SealChecks:
         troubles = (each for each in fleet.history if each.name.startswith(("FAULT", "END OF")))
         calm_s = max(averaged_s, *(each.time_s for each in troubles if each.time_s < self._sealed.time_s), 0)
         allowed_s = ECHO * (calm_s - fleet.cutoff_s) + 3 * max(schedule.duration_s, LEAST_TRAINERS_S)
+        allowed_s += 3 * bought(fleet.plan, fleet.terms).more_s
         taken_s = self._sealed.time_s - calm_s
         if self._may_await_the_deadline():
-            allowed_s = max(allowed_s, fleet.plan.duration_s - calm_s + LEAST_TRAINERS_S)
+            deadline_s = fleet.terms.since_start_s(fleet.plan.duration_s + fleet.terms.by_s)
+            allowed_s = max(allowed_s, deadline_s - calm_s + LEAST_TRAINERS_S)
         require(taken_s <= allowed_s, f"in time: sealed {taken_s:.0f} s after the last fault, not {allowed_s:.0f}")
 
     def is_correction_lost(self) -> bool:
@@ -127,7 +130,7 @@ class SealChecks:
 
     def _lists_who_shaped_it(self, manifest: Manifest) -> None:
         """The stand-ins know whose gradients are in a model."""
-        sites = self._fleet.plan.sites
+        sites = self._fleet.plan.everyone
         for correction in manifest.corrections:
             made = [each for each in self._fleet.events("handed_over") if each.fields["digest"] == correction.id]
             listed = sum(1 << index for index, site in enumerate(sites) if site.name in correction.shaped_by)

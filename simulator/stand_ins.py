@@ -20,6 +20,7 @@ from skerry.daemon.trainer_server import COMEBACK_S
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.merge.desk import Desk
 from skerry.merge.learner import Gossiped, NothingToContribute, Trained
@@ -178,7 +179,7 @@ class StandInLearner:
         self.is_trainer_lost = False  # of a broken one nothing is known
         self.gradient_s = freeze_s / 4
         self.heard: list[int] = []  # for each pass that it applied, the fewest sites in any slice
-        self._is_scoring, self.bars = False, asyncio.Queue[bool]()
+        self._is_scoring, self.bars, self.refusals = False, asyncio.Queue[bool](), asyncio.Queue[int]()
         self.has_trainer, self.has_average = asyncio.Event(), asyncio.Event()
 
     @property
@@ -224,13 +225,19 @@ class StandInLearner:
         return {}
 
     async def initial(self) -> State:
-        return weights_after(self._layout, self._site, 0)
+        return weights_after(self._layout, 0, 0)
 
     async def share_average(self, state: State) -> None:
         self.has_average.set()
 
     async def is_average_sound(self) -> bool:
         return True
+
+    async def stake(self) -> Meeting:
+        return Meeting(weight_of(self._site), 1, self._trained(0).classes)
+
+    async def new_refusal(self, rows: int) -> int:
+        return await self.refusals.get()
 
     async def new_bar(self, is_barred: bool) -> bool:
         return await self.bars.get()

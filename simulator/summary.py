@@ -1,16 +1,18 @@
 """What a run came to, beside its plan."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
-from statistics import median
+from statistics import fmean, median
 
 from simulator.fleet import Fleet
 from simulator.plans import HOUR_S, planned_passes
-from simulator.visit_checks import mean_steps, sealed_states
+from simulator.visit_checks import sealed_states
 from skerry.budget.meter import Purpose
 from skerry.formats.visits import VisitPlan
 from skerry.planning.forecast import forecast
+
+STAGES = "offered", "calling", "followed", "updated", "sent", "gathered", "stepped"
 
 
 def summary(fleet: Fleet) -> Iterator[str]:
@@ -43,12 +45,15 @@ def _visits(fleet: Fleet, plan: VisitPlan) -> Iterator[str]:
             f"{len(gaps_s)} visits in {sum(gaps_s):.0f} s of {plan.duration_s:.0f}: median {median(gaps_s):.1f} s,"
             f" mean {sum(gaps_s) / len(gaps_s):.1f}, longest {max(gaps_s):.0f} (planned {plan.visit_s:.1f})"
         )
+    yield "seconds from the roster, for the first, the median and the last site: " + "; ".join(_stages(fleet))
     yield ", ".join(f"{len(fleet.events(f'visit_{name}'))} {name}" for name in ("skipped", "revived", "state_lost"))
-    if fleet.finals and (states := sealed_states(fleet, manifest := fleet.finals[0].manifest)):
+    newest = {state.part: state for state in sorted(fleet.annals.states, key=lambda state: state.steps)}
+    if states := sealed_states(fleet, fleet.finals[0].manifest) if fleet.finals else [*newest.values()]:
         steps, gradients = [state.steps for state in states], sum(state.gradients for state in states)
+        mean_steps = fmean(steps, [fleet.annals.sizes[state.part] for state in states])
         yield (
             f"{len(states)} parts took {min(steps)} to {max(steps)} steps, the mean weight"
-            f" {mean_steps(fleet, manifest):.1f}; {gradients / max(1, sum(steps)):.1f} members a step, of"
+            f" {mean_steps:.1f}; {gradients / max(1, sum(steps)):.1f} members a step, of"
             f" {len(fleet.plan.sites) / len(fleet.plan.cells):.1f}; {sum(state.restarts for state in states)} restarts"
         )
         yield (
@@ -56,3 +61,16 @@ def _visits(fleet: Fleet, plan: VisitPlan) -> Iterator[str]:
             f" {sum(state.behind for state in states) / max(1, gradients):.2f} steps behind in the mean of all and"
             f" at most {max(state.most_behind for state in states)}"
         )
+
+
+def _stages(fleet: Fleet) -> Iterator[str]:
+    """Medians over the visits."""
+    began_s = {event.fields["number"]: event.time_s for event in reversed(fleet.events("visit"))}
+    for stage in STAGES:
+        times_s = defaultdict[int, list[float]](list)
+        for event in fleet.events(f"visit_{stage}"):
+            if (number := event.fields["number"]) in began_s:
+                times_s[number].append(event.time_s - began_s[number])
+        if times_s:
+            columns = zip(*((min(each), median(each), max(each)) for each in times_s.values()), strict=True)
+            yield stage + "".join(f" {median(column):.0f}" for column in columns)

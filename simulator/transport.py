@@ -8,6 +8,7 @@ site's meter is charged as the real transport would charge it, and the network k
 import asyncio
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +18,7 @@ from simulator.network import Link, Network
 from simulator.stand_ins import true_size, true_start
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.formats.messages import Urgency
+from skerry.formats.orders import Admit
 from skerry.net.packets import SEGMENT_BYTES, Packets
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS, Patience, Redials, crossing_s, handshake_s
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
@@ -84,17 +86,20 @@ class SimulatedTransport:
         self._crash_point = crash_point
         self._packets = Packets(network.plan.link.packet_overhead_bytes)
         self._empty_bytes = self._wire_bytes(0)
-        self.patience = Patience(network.plan.link.patience_s, site, process.time)
+        self.patience = Patience(network.plan.link.patience_s, site, process.uptime_s)
         self._redials = Redials(network.plan, lambda: not self._meter.affords(1, Purpose.PASSES, bulk=False))
         self._ends: dict[End, None] = {}
         self._latest: dict[int, End] = {}
         self._dials: dict[int, asyncio.Task[str]] = {}
         self._greeting: dict[asyncio.Future[bool], SimulatedTransport] = {}  # the dials of others, under way
-        self._connected = Signal()
+        self._connected = defaultdict[int, Signal](Signal)
         self._felt_speed = 1.0
         self._flows = 0  # of bulk, under way
         self._sending = self._receiving = 0  # those that a standby's copies wait for, as long as its patience allows
         self._flow_ended = Signal()
+
+    def admit(self, admission: Admit) -> None:
+        """An index is an address here."""
 
     async def start(self, meter: Meter, handler: Handler) -> None:
         self._meter, self.handler = meter, handler
@@ -138,8 +143,11 @@ class SimulatedTransport:
             if watchdog:
                 watchdog.cancel()
 
+    def quiet_s(self, peer: int) -> float:
+        return max(0.0, self._timeline.now_s - end.heard_s) if (end := self._latest.get(peer)) else math.inf
+
     def is_paused(self, peer: int) -> bool:
-        return self._redials.is_paused(peer, self.process.time())
+        return self._redials.is_paused(peer, self.process.uptime_s())
 
     def is_slow(self, share: float = 0.5) -> bool:
         return self._felt_speed < share
@@ -161,7 +169,7 @@ class SimulatedTransport:
         """A dial goes on after its callers have given up."""
         if peer not in self._latest and peer not in self._dials:
             self._dials[peer] = self.process.create_task(self._dial(peer))
-            self._dials[peer].add_done_callback(lambda _: self._connected.fire())
+            self._dials[peer].add_done_callback(lambda _: self._connected[peer].fire())
         dial, due_s = self._dials.get(peer), now() + patience_s + 2 * HANDSHAKE_ROUND_TRIPS * self._network.one_way_s
         while peer not in self._latest:
             assert dial
@@ -169,14 +177,14 @@ class SimulatedTransport:
                 raise OverBudget if dial.result() == "over budget" else Unreachable(dial.result())
             if (left_s := due_s + HANDSHAKE_ROUND_TRIPS * self.patience.extra_s(peer) - now()) <= 0:
                 raise Unreachable("no reply")
-            await change(self._connected, deadline=now() + left_s)
+            await change(self._connected[peer], deadline=now() + left_s)
         return self._latest[peer]
 
     async def _dial(self, peer: int) -> str:
         network, retry_s, cost_bytes = self._network, 1.0, 0
         give_up_s, syn_bytes = self._timeline.now_s + self._give_up_s(), self._packets.header_bytes + 8
         try:
-            if not self._redials.may_dial(peer, now()):
+            if not self._redials.may_dial(peer, self.process.uptime_s()):
                 return "left alone"
             if any(dialler.site == peer for dialler in self._greeting.values()) and await self._is_connected_soon(peer):
                 return "closed"
@@ -224,7 +232,7 @@ class SimulatedTransport:
         finally:
             del self._dials[peer]
             if cost_bytes:
-                self._redials.note_in_vain(peer, cost_bytes, self.process.time())
+                self._redials.note_in_vain(peer, cost_bytes, self.process.uptime_s())
 
     async def _is_crossed_by(self, other: "SimulatedTransport") -> bool:
         """As in `Connector`, the site with the lower index hangs up on a hello if its own dial gets through."""
@@ -234,7 +242,8 @@ class SimulatedTransport:
         return True
 
     async def _is_connected_soon(self, peer: int) -> bool:
-        return await until(lambda: peer in self._latest, self._connected, timeout_s=crossing_s(self._network.plan))
+        timeout_s = crossing_s(self._network.plan)
+        return await until(lambda: peer in self._latest, self._connected[peer], timeout_s=timeout_s)
 
     def _give_up_s(self) -> float:
         """When the kernel does."""
@@ -261,8 +270,8 @@ class SimulatedTransport:
     def _adopt(self, end: End) -> None:
         self._ends[end] = None
         self._latest[end.peer] = end
-        self._redials.note_connected(end.peer, self.process.time())
-        self._connected.fire()
+        self._redials.note_connected(end.peer, self.process.uptime_s())
+        self._connected[end.peer].fire()
 
     def _hang_up(self, end: End, why: str, *, quietly: bool = False) -> None:
         if not end.open:

@@ -142,7 +142,9 @@ def _is_closing(machine: Machine) -> bool:
     return bool(align and align.visits and align.visits.ring.baton.course.closings)
 
 
-def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
+def run_seed(
+    seed: int, *, small: bool = False, finish: bool = False, steer: bool = False
+) -> tuple[Outcome, list[Event]]:
     random = Random(f"whole {seed}")
     setting = draw_setting(random, small=small)
     if Random(f"poor {seed}").random() < 0.2 and setting.sites >= 12:
@@ -156,6 +158,8 @@ def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[O
         storm.strike_owners(Random(f"owners {seed}"))
         if finish:
             storm.order_to_close()
+        if steer:
+            storm.steer(Random(f"steering {seed}"))
         return unexcused(*judge(seed, setting, fleet, checks, storm))
 
 

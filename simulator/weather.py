@@ -25,7 +25,17 @@ PASSES_SHARE = 0.8  # of the planned ones
 LATENESS = 2.0  # in durations of the run: a small cell often lacks its quorum, and the plan leaves no time for that
 LEAD_SPELLS = 8  # before the cutoff, when the churn begins
 FINISHING_SPELLS = 30  # after the seal, by which every site has been there for long enough to fetch it
-STEPS = "manifest", "averaged", "visits_over", "turn_over", "aligned", "sealed", "finished"
+STEPS = (
+    "manifest",
+    "averaged",
+    "passes_held",
+    "result_written",
+    "visits_over",
+    "turn_over",
+    "aligned",
+    "sealed",
+    "finished",
+)
 TOLD_VISITS = 20  # one in so many
 SLOWNESS = 10
 
@@ -154,15 +164,22 @@ def measure(
     tell: Callable[[str], None],
     parts: int | None = None,
     trace: Path | None = None,
+    visits: int | None = None,
 ) -> Broken | None:
-    """One run, which must end by the plan's deadline. Tells when the first site got to each step."""
+    """One run, which must end by the plan's deadline. Tells when the first site got to each step.
+
+    With `visits`, it ends after so many, and nothing is checked.
+    """
     with simulate(plan, seed, parts=parts) as fleet, (trace or Path(os.devnull)).open("w") as file:
         fleet.network.whole_gossip = True
         seen: set[tuple[str, object]] = set()
+        numbers: set[int] = set()
 
         def watch(_: object, event: Event) -> None:
             print(event, file=file)
-            is_step = event.name in STEPS or (event.name == "visit" and event.fields["number"] % TOLD_VISITS == 1)
+            is_new = event.name == "visit" and event.fields["number"] not in numbers
+            numbers.update([event.fields["number"]] if is_new else ())
+            is_step = event.name in STEPS or (is_new and len(numbers) % TOLD_VISITS == 1)
             if is_step and (step := (event.name, event.fields.get("number"))) not in seen:
                 seen.add(step)
                 counts = (f"{key} {value}" for key, value in event.fields.items() if isinstance(value, int))
@@ -170,7 +187,12 @@ def measure(
 
         fleet.watchers.append(watch)
         try:
-            return endure(fleet, weather, Random(seed), plan.duration_s)
+            if visits is None:
+                return endure(fleet, weather, Random(seed), plan.duration_s)
+            weather.begin(Trouble(fleet), Random(seed))
+            fleet.timeline.calls_left *= 100
+            fleet.run_until(lambda: len(numbers) > visits, plan.duration_s)
+            return None
         finally:
             tell("\n".join(summary(fleet)))
             if trace:  # again, with the faults, which no watcher sees

@@ -14,7 +14,7 @@ import click
 from benchmarks.allreduce import gloo, merge
 from benchmarks.allreduce.outcome import MODEL_BYTES, Outcome
 from skerry.fleet.units import parse_rate
-from skerry.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.forks import in_fork
 
 # For each comparison, Gloo's precision and skerry's. Gloo's default is the float32 of the first.
 PRECISIONS = {"lossless": ("float32", "lossless"), "16-bit": ("float16", "16 bits"), "default": (None, None)}

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from benchmarks.allreduce.outcome import MODEL_BYTES, VALUES, Outcome, error_of
 from benchmarks.links.fleet import FORKS, fork
-from skerry.rehearsal.namespaces import Network, Rates
+from skerry.lab.rehearsal.namespaces import Network, Rates
 
 _PATIENCE_T = 4  # Gloo's timeout; its default of 30 minutes would only make a failure take longer
 

@@ -13,8 +13,8 @@ from skerry.errors import RunFailed
 from skerry.fleet.config import Fleet, MergeTable, load_fleet, with_budget
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.fleet.units import parse_budget
+from skerry.lab.rehearsal.rehearsal import Options, run_plan
 from skerry.planning.forecast import forecast
-from skerry.rehearsal.rehearsal import Options, run_plan
 from skerry.tensors.files import read_manifest, read_state
 from skerry.verify.record import RunRecord
 from skerry.verify.verify import verify

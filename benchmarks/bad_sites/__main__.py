@@ -16,10 +16,10 @@ from pathlib import Path
 from benchmarks.bad_sites.naming import named
 from benchmarks.bad_sites.tasks import write_task
 from skerry.data.batches import in_order
-from skerry.learning.simulate.fleet import use_one_core
-from skerry.learning.simulate.run import Figures, run
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.simulate.trial import Trial
+from skerry.lab.simulate.fleet import use_one_core
+from skerry.lab.simulate.run import Figures, run
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.trial import Trial
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.workloads.spoiling import ABSENT, UNUSUAL, bad_sites, kinds_for
 

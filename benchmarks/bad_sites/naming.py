@@ -7,13 +7,13 @@ from skerry.data.batches import row_count
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.suspects import by_accuracy, by_errors
-from skerry.learning.simulate.members import Members, Weights
-from skerry.learning.simulate.run import Figures
-from skerry.learning.simulate.trial import Setup
-from skerry.learning.traits import traits_of
+from skerry.lab.simulate.members import Members, Weights
+from skerry.lab.simulate.run import Figures
+from skerry.lab.simulate.trial import Setup
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_tensors
+from skerry.trainer.traits import traits_of
 
 
 def named(setup: Setup, final: Weights, figures: Figures) -> Figures:

@@ -19,7 +19,7 @@ _TUNSETIFF, _IFF_TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
 def delay_uplink(host: int, delay_s: float) -> None:
-    """Call it on the router of a `skerry.rehearsal.namespaces.Network`."""
+    """Call it on the router of a `skerry.lab.rehearsal.namespaces.Network`."""
     name, table = f"far{host}", 1000 + host
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), _IFF_TUN_WITHOUT_HEADER))

@@ -16,13 +16,13 @@ from benchmarks.links.fleet import FORKS, Tally, bare_plan, fork
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology, deal, rotated
 from skerry.formats.plan import LinkPlan, Plan
-from skerry.merge.align.tree import Tree
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import QUEUE_MS, Network, Rates, address
+from skerry.merge.align.turns.tree import Tree
 from skerry.net.packets import Packets
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import QUEUE_MS, Network, Rates, address
 
 _NAME = struct.Struct("<II")  # the round and the slice
 

@@ -15,11 +15,11 @@ from benchmarks.links.fleet import FORKS, Tally, bare_plan, fork
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import LinkPlan, Plan
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import QUEUE_MS, Network, Rates, address
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel, Unreachable
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import QUEUE_MS, Network, Rates, address
 
 ETHERNET_BYTES = 14  # the shaper counts it, so the plan treats it as a VPN's overhead
 _FLOOR_SHARE = (1514 + 66 / 2) / 1448  # full packets, and an acknowledgement for every second one

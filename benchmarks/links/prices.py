@@ -12,11 +12,11 @@ import uvloop
 from benchmarks.links.fleet import Tally, bare_plan
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import LinkPlan
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import Network, Rates
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import Network, Rates
 
 _PEERS, _MESSAGE_BYTES, _BULK_BYTES = 100, 50, 10**6
 

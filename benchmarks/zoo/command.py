@@ -14,10 +14,10 @@ from pathlib import Path
 import click
 
 from skerry.fleet.config import load_fleet
-from skerry.learning.simulate.fleet import use_one_core
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.rehearsal.baseline import train_baseline
+from skerry.lab.rehearsal.baseline import train_baseline
+from skerry.lab.simulate.fleet import use_one_core
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of
 
 MODELS = (
     *("plain", "zeros", "tiny", "layer_scale", "pretrained", "fused", "experts"),

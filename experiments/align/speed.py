@@ -11,8 +11,8 @@ from collections import Counter
 import torch
 
 from skerry.formats.align import AlignPlan, Course, SumSize
-from skerry.learning.align.aligner import Aligner
-from skerry.merge.align.course import next_turn
+from skerry.merge.align.turns.course import next_turn
+from skerry.passes.sketched.aligner import Aligner
 from skerry.tasks.model import layout_of, state_of
 from skerry.tasks.turbine import CLASSES, FEATURES, build_model
 from skerry.tensors.addends import add

@@ -16,11 +16,11 @@ import torch
 from blake3 import blake3
 from safetensors.torch import save_file
 
-from skerry.learning.simulate.aligning import align
-from skerry.learning.simulate.fleet import Fleet
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.simulate.training import average, train
-from skerry.learning.simulate.trial import set_up
+from skerry.lab.simulate.aligning import align
+from skerry.lab.simulate.fleet import Fleet
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.training import average, train
+from skerry.lab.simulate.trial import set_up
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import load_tensors, restore
 from skerry.tasks.scoring import score

@@ -15,11 +15,12 @@ from unittest.mock import patch
 
 import torch
 
-from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.simulate.fleet import use_one_core
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.site import Site
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.fleet import use_one_core
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.site import Site
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.passes.sketched.feeder import Feeder
+from skerry.passes.source.task_gradients import TaskGradients
 
 LAYERS = {"hidden": slice(-2), "first": slice(2), "all": slice(None)}
 PASSES_A_UNIT = 40
@@ -48,18 +49,19 @@ class Fault:
             self._train_badly(site, progress, sound)
         self._note(site.index, "training", site.mixer)
 
-    def add_to(self, gradients, aligner, sound=TaskGradients.add_to):
-        index = gradients._site.index
+    def add_to(self, feeder, aligner, sound=Feeder.add_to):
+        gradients = feeder.gradients
+        index = gradients.site.index
         self._passes[index] += 1
         if not self._is_due(gradients):
-            sound(gradients, aligner)
+            sound(feeder, aligner)
         else:
-            with self.hooks(gradients._model):
-                sound(gradients, aligner)
+            with self.hooks(gradients.model):
+                sound(feeder, aligner)
         self._note(index, "passes", aligner)
 
     def _is_due(self, gradients):
-        return not gradients._site.index and self._passes[0] > (self.onset - 1) * PASSES_A_UNIT
+        return not gradients.site.index and self._passes[0] > (self.onset - 1) * PASSES_A_UNIT
 
     def _train_badly(self, site, progress, sound):
         step, before = site.recipe.step, [weight.detach().clone() for weight in site.model.parameters()]
@@ -93,7 +95,7 @@ def run_with(settings):
     fault = Fault(settings.pop("fault", "none"), float(settings.pop("factor", 1)), float(settings.pop("onset", 0)))
     with (
         patch.object(Site, "train_until", lambda *args: fault.train_until(*args)),
-        patch.object(TaskGradients, "add_to", lambda *args: fault.add_to(*args)),
+        patch.object(Feeder, "add_to", lambda *args: fault.add_to(*args)),
         patch.object(TaskGradients, "_loss", lambda *args: fault.pass_loss(*args)),
     ):
         return run(trial_of(settings)), fault.named

@@ -28,11 +28,11 @@ from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import LinkPlan
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import Network, Rates, address
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import Network, Rates, address
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors.codec import Codec
 

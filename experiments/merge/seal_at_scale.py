@@ -13,7 +13,7 @@ from simulator.checks import Checks
 from simulator.fleet import Incarnation
 from skerry.budget.meter import Purpose
 from skerry.formats.manifest import Record
-from skerry.merge.commit import Commit
+from skerry.merge.average.commit import Commit
 from skerry.merge.merge import Merge
 from skerry.merge.seal import stage
 from tests.simulator.given import ALIGNING_S, sealing

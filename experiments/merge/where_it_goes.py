@@ -14,9 +14,9 @@ import time
 from pathlib import Path
 
 from benchmarks.fleet import window
+from skerry.lab.rehearsal.links import KernelLinks
 from skerry.merge.merge import Merge
 from skerry.net.packets import Packets
-from skerry.rehearsal.links import KernelLinks
 
 PROFILES = Path(tempfile.mkdtemp())
 run, billed_bytes = Merge.run, KernelLinks.billed_bytes
@@ -47,10 +47,11 @@ def with_headers(self):
     return billed_bytes(self)
 
 
-Merge.run, KernelLinks.billed_bytes = profiled, with_headers
-try:
-    window(sys.argv[1:])
-finally:
-    stats = pstats.Stats(*map(str, PROFILES.iterdir())).strip_dirs()
-    stats.sort_stats("tottime").print_stats(35)
-    stats.sort_stats("cumtime").print_stats(45)
+if __name__ == "__main__":
+    Merge.run, KernelLinks.billed_bytes = profiled, with_headers
+    try:
+        window(sys.argv[1:])
+    finally:
+        stats = pstats.Stats(*map(str, PROFILES.iterdir())).strip_dirs()
+        stats.sort_stats("tottime").print_stats(35)
+        stats.sort_stats("cumtime").print_stats(45)

@@ -15,8 +15,8 @@ from pathlib import Path
 import click
 
 from skerry.fleet.overlay import OverlayTable
+from skerry.lab.rehearsal.namespaces import address
 from skerry.ops.overlay import Overlay
-from skerry.rehearsal.namespaces import address
 from tests.ops.nat import Nat
 
 ECHO = """

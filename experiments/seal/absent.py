@@ -3,6 +3,7 @@
 python -m experiments.seal.absent "zoo=mix,skewed odd=none,readings,labels sites=4,6 seed=1,2 steps=64 budget=8 death=0"
 
 The last site dies when the share `death` of aligning is done. `shaped` is the gain of the last model that it shaped.
+It needs commit 8d57c1e6.
 """
 
 import json

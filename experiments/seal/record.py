@@ -4,6 +4,7 @@
 
 For some shares of the correction it keeps the held-out scores, and the loss and error of each withheld row.
 Of a `zoo` task, whose held-out rows are like its withheld ones, it also keeps theirs after each judged pass.
+It needs commit 8d57c1e6.
 """
 
 import os

@@ -4,6 +4,7 @@
 
 A run with a trail counts as 200: each draws its withheld rows anew, lets the shipped judge pick a pass by them, and
 asks the rules about that pass on as many other rows as the seal had. Other runs count once.
+It needs commit 8d57c1e6.
 """
 
 import pickle

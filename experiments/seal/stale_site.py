@@ -9,11 +9,11 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 from skerry.formats.score import headline
-from skerry.learning.simulate.fleet import Fleet
-from skerry.learning.simulate.site import Site
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.simulate.training import train
-from skerry.learning.simulate.trial import set_up
+from skerry.lab.simulate.fleet import Fleet
+from skerry.lab.simulate.site import Site
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.training import train
+from skerry.lab.simulate.trial import set_up
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tasks.scoring import score

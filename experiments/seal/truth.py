@@ -7,9 +7,9 @@ import sys
 from unittest.mock import patch
 
 from skerry.formats.score import IN_POINTS
-from skerry.learning.simulate import aligning, run
-from skerry.learning.simulate.members import Members
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.simulate import aligning, run
+from skerry.lab.simulate.members import Members
+from skerry.lab.simulate.sweep import grid, trial_of
 from skerry.merge.seal import hearing
 from skerry.merge.seal.verdict import verdict
 

@@ -1,6 +1,8 @@
 """How often four small sites ship a loss or a gain, by their exact sums and by their coarse votes.
 
 python -m experiments.seal.votes
+
+It needs commit 8d57c1e6.
 """
 
 import torch

@@ -2,8 +2,8 @@
 
 from unittest.mock import patch
 
-from skerry.learning.simulate import aligning, members, run
-from skerry.learning.simulate.sweep import trial_of
+from skerry.lab.simulate import aligning, members, run
+from skerry.lab.simulate.sweep import trial_of
 
 
 def watched_run(settings, deaths, step, listen, align):

@@ -1,6 +1,5 @@
 """Ways to tune a site's model that have no stand-ins of their own. None is judged."""
 
-import copy
 from functools import partial
 from itertools import islice
 
@@ -8,22 +7,17 @@ import torch
 from torch.nn import functional
 
 from skerry.data.batches import shuffled
-from skerry.learning.retention import keeper
-from skerry.tasks.objective import Objective
 
 STEPS = 200
 
 
-def tune(model, final, data, share=1.0, offsets=False, keeps=False):
+def tune(model, final, data, share=1.0, offsets=False):
     optimizer = torch.optim.Adam(model.parameters(), 1e-4)
     schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / 10, 1 - step / STEPS))
     offset = mix_offset(final, *next(shuffled(data, 2048, [1]))) if offsets else 0
-    if keeps:
-        keeper.keep(model.train(), lambda: copy.deepcopy(final), lambda _: Objective("classes"), len(data), 1)
     for batch in islice(shuffled(data, 64, [0]), STEPS):
-        x, y = keeper.see(model, batch)
+        x, y = batch
         (functional.mse_loss if y.is_floating_point() else functional.cross_entropy)(model(x) + offset, y).backward()
-        keeper.add_gradient(model, is_step=True)
         optimizer.step()
         schedule.step()
         model.zero_grad()
@@ -46,5 +40,4 @@ DESIGNS = {
     "half": partial(tune, share=0.5),
     "quarter": partial(tune, share=0.25),
     "offset": partial(tune, offsets=True),
-    "keeper": partial(tune, keeps=True),
 }

@@ -21,27 +21,21 @@ from experiments.site_models.designs import DESIGNS
 from skerry.data.batches import Rows
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
-from skerry.learning.personal.choosing import personalised
-from skerry.tasks.conversion import scalers_of
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import initial_model, load_state, load_tensors, tensors_of
 from skerry.tasks.scoring import score
+from skerry.trainer.personal.choosing import personalised
 
 SEED, NEW_STREAM, FLEET_ROWS = 701, 9, 6000
 FLEET = FleetInfo(SITES, SEED)
 
 
 def train_on_pooled_rows(name, model, steps):
-    """Only `pumps` has raw units."""
-    scales, measure = [], torch.std_mean
-    with patch(
-        "torch.std_mean", lambda *given: scales.extend(measure(*given) if name == "pumps" else (1, 0)) or scales
-    ):
+    """The model has the plan's scales, so the rows stay in raw units."""
+    with patch("torch.std_mean", lambda *_: (1, 0)):
         pooled = Pooled(name, SEED)
     with patch.object(pooled.workload, "build_model", lambda: model):
         print(attempt(pooled, steps, 1024, 0.004, 4e-4).score)
-    if name == "pumps":
-        scalers_of(model)[0].values.copy_(torch.stack(scales[::-1]))
 
 
 def rows_of(name, workload, site, fleets):
@@ -87,7 +81,7 @@ def main(name, file, designs, sites, steps):
                 DESIGNS[design](model, final, data)
             else:
                 training = TrainingPlan(None, 32, 1, metric=metric)
-                outcome, state = personalised(task, lambda: copy.deepcopy(final), data, site, training)
+                outcome, state = personalised(task, copy.deepcopy(final), data, site, training)
                 if state:
                     load_state(model, state)
             before, after = (np.array([metric.of(score(task, m, rows)) for rows in scored]) for m in (final, model))

@@ -19,7 +19,7 @@ from multiprocessing import get_context
 import torch
 from torch.nn import functional as F
 
-from skerry.rehearsal.muon import Muon
+from skerry.lab.rehearsal.muon import Muon
 from skerry.tasks.loading import FleetInfo, SiteInfo
 
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"

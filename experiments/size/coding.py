@@ -44,7 +44,7 @@ def orthonormal(rows):
 
 
 def factored(values, options, bits):
-    """As `whole.factors`. Appends the bits for each value to `bits`, unless that is None."""
+    """As `merge.align.whole.factors`. Appends the bits for each value to `bits`, unless that is None."""
     height, width = values.shape[-2:]
     rank = math.ceil(options.up * height * width / (height + width) / options.factor_bits - 0.3)
     loudest = torch.linalg.vector_norm(values, dim=-1).topk(rank).indices[..., None]
@@ -99,7 +99,7 @@ class Whitening:
 
 
 def pulls_for(steep, ridge):
-    """How the errors of earlier columns move each run of later ones, as in `whole.shaping`."""
+    """How the errors of earlier columns move each run of later ones, as in `merge.align.whole.shaping`."""
     steep = (steep / spread(steep)).bfloat16()
     curvature = (steep.mT @ steep).float() / steep.shape[-2]
     curvature.diagonal(dim1=-2, dim2=-1).mul_(1.01).add_(ridge)

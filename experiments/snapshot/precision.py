@@ -13,7 +13,7 @@ import msgspec
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.rounded_model import RoundedModel, round_checkpoint
 from skerry.fleet.bundle import Bundle
-from skerry.rehearsal.survey import score_model
+from skerry.lab.rehearsal.survey import score_model
 from skerry.tasks.loading import FleetInfo
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold

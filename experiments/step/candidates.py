@@ -5,8 +5,8 @@ import math
 import msgspec
 import torch
 
-from skerry.learning.align.sketch import Directions, LowRank, RankScheduler
-from skerry.learning.align.whitening import TINY
+from skerry.passes.sketched.sketch import Directions, LowRank, RankScheduler
+from skerry.passes.sketched.whitening import TINY
 
 
 class Options(msgspec.Struct, forbid_unknown_fields=True):

@@ -18,14 +18,14 @@ from types import SimpleNamespace
 import torch
 from msgspec.structs import replace
 
-from skerry.learning.align.aligner import Aligner
-from skerry.learning.simulate import members, pooled, run
-from skerry.learning.simulate.fleet import use_one_core
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.simulate.trial import set_up
-from skerry.merge.align import course
+from skerry.lab.simulate import members, pooled, run
+from skerry.lab.simulate.fleet import use_one_core
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.trial import set_up
+from skerry.merge.align.turns import course
+from skerry.passes.sketched.aligner import Aligner
+from skerry.passes.source import class_mix
 from skerry.tasks.model import layout_of, tensors_of
-from skerry.whole import class_mix
 
 
 def trial(settings):

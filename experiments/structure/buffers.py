@@ -15,8 +15,8 @@ from torch import nn
 from torch.nn import functional as F
 
 import skerry
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Trial
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.trial import Trial
 from skerry.learning.statistics.buffers import FleetBuffers
 
 commitments = []  # of the last forward pass

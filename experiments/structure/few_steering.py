@@ -39,9 +39,9 @@ def heldout():
 
 
 def main():
-    from skerry.learning.align.task_gradients import TaskGradients
-    from skerry.learning.simulate.run import run
-    from skerry.learning.simulate.sweep import grid, trial_of
+    from skerry.lab.simulate.run import run
+    from skerry.lab.simulate.sweep import grid, trial_of
+    from skerry.passes.source.task_gradients import TaskGradients
     from skerry.validation import draw
 
     os.environ["ROWS"], turns, seed = sys.argv[1:]

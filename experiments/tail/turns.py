@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from torch.nn import functional as F
 
 from experiments.tail import quick
-from skerry.learning.align.shared import SharedModel
-from skerry.learning.simulate import aligning
-from skerry.learning.simulate.members import Members
-from skerry.learning.simulate.pooled import CellGradients
-from skerry.learning.simulate.run import run_stages
-from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
-from skerry.learning.simulate.trial import set_up
+from skerry.lab.simulate import aligning
+from skerry.lab.simulate.members import Members
+from skerry.lab.simulate.pooled import CellGradients
+from skerry.lab.simulate.run import run_stages
+from skerry.lab.simulate.sweep import grid, trial_of, use_one_core
+from skerry.lab.simulate.trial import set_up
+from skerry.passes.sketched.shared import SharedModel
 
 X = {"power": 0.0, "rows": 30_000.0, "fade": 0.0, "fixed": 0.0, "mixed": 0.0, "size": 1.0, "live": 0.0}
 X |= {"adjust": 0.0, "taught": 0.0, "shipped": 0.0}

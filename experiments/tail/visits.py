@@ -11,13 +11,13 @@ from collections import defaultdict
 import numpy as np
 from msgspec.structs import replace
 
-from skerry.learning.simulate import aligning
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
-from skerry.learning.simulate.whole import passes
-from skerry.learning.whole import task_source
-from skerry.whole import steps
-from skerry.whole.blocks import spread
+from skerry.lab.simulate import aligning
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of, use_one_core
+from skerry.lab.simulate.whole import passes
+from skerry.merge.align.whole import steps
+from skerry.merge.align.whole.blocks import spread
+from skerry.passes.whole import task_source
 
 X = {"variate": 0.0, "early": 0.92, "late": 0.92}
 X |= {name: float(value) for name, value in (each.split("=") for each in sys.argv[2:])}

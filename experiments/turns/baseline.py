@@ -7,7 +7,7 @@ import sys
 
 import torch
 
-from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.lab.rehearsal.pooled import Pool, PooledTrainer, Setting
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import initial_model
 from skerry.tasks.scoring import score

@@ -16,21 +16,21 @@ from unittest import mock
 from skerry.fleet.cells import Topology
 from skerry.formats.plan import SitePlan
 from skerry.formats.visit_messages import Baton
-from skerry.learning.influence.pass_record import PassRecord
-from skerry.learning.simulate.whole.ledger import Ledger
-from skerry.learning.simulate.whole.passes import _Run
-from skerry.merge.visits import course, shifts
-from skerry.merge.visits.dealing import owed_bytes
-from skerry.merge.visits.seating import Dealer
+from skerry.lab.simulate.whole.ledger import Ledger
+from skerry.lab.simulate.whole.passes import _Run
+from skerry.merge.align.visits import course, shifts
+from skerry.merge.align.visits.dealing import owed_bytes
+from skerry.merge.align.visits.seating import Dealer
+from skerry.merge.align.whole.losses import Loss
+from skerry.merge.align.whole.steering import Reading, Steering
+from skerry.passes.judge.pass_record import PassRecord
 from skerry.planning.costs import Costs
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
 from skerry.tasks.loading import load_task
 from skerry.tasks.model import initial_model, layout_of
-from skerry.whole.cutting import block_shapes, runs
-from skerry.whole.losses import Loss
-from skerry.whole.steering import Reading, Steering
+from skerry.tensors.cutting import block_shapes, runs
 from skerry.workloads import gearbox
 
 RATE_BYTES_S, ROUND_TRIP_S, OVERHEAD_BYTES = 250e3, 1.2, 60

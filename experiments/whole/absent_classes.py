@@ -9,9 +9,9 @@ import json
 import sys
 from unittest.mock import patch
 
-from skerry.learning.align import absent_classes
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.passes.source import absent_classes
 
 SHOWN = "accuracy", "balanced_accuracy", "plain_accuracy", "candidate", "retreats"
 

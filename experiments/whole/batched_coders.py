@@ -22,7 +22,7 @@ def entropy_bits(points):
 
 
 def factors(values, rank, bits=2.8, slope=0.8):
-    """As `skerry.whole.factors`. Returns what the owner reads, and its bits."""
+    """As `skerry.merge.align.whole.factors`. Returns what the owner reads, and its bits."""
     loudest = values.square().sum(-1).topk(rank).indices[..., None]
     start = _ordered(values.take_along_dim(loudest, -2))[1]
     energies, right = _ordered(_ordered(start @ values.mT)[1] @ values)

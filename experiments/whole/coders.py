@@ -11,10 +11,10 @@ from experiments.whole import snapshot
 from experiments.whole.directions_and_rest import Rounded
 from skerry.formats.whole import WholeSettings
 from skerry.linux import keep_little_freed_memory
+from skerry.merge.align.whole import wire
+from skerry.merge.align.whole.blocks import cut, spread
+from skerry.merge.align.whole.factors import Factors
 from skerry.tensors import planes, rice
-from skerry.whole import wire
-from skerry.whole.blocks import cut, spread
-from skerry.whole.factors import Factors
 
 SIDE = 256
 

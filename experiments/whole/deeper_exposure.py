@@ -14,8 +14,8 @@ from torch.nn.functional import cross_entropy, normalize
 
 from experiments.whole.exposure import CLASSES, figures, rows_of
 from skerry.formats.whole import CodingSettings, WholeSettings
-from skerry.whole import gradients
-from skerry.whole.blocks import cut
+from skerry.merge.align.whole import gradients
+from skerry.merge.align.whole.blocks import cut
 
 TRIALS, FEATURES, UNITS, BLOCK_UNITS, PASSES = 20, 32, 256, 128, 6
 

@@ -9,11 +9,11 @@ from typing import Self
 
 import numpy as np
 
+from skerry.merge.align.whole import wire
+from skerry.merge.align.whole.blocks import spread
+from skerry.merge.align.whole.wire import Damaged, Integers
 from skerry.tensors.addends import Values
 from skerry.tensors.masks import Flags
-from skerry.whole import wire
-from skerry.whole.blocks import spread
-from skerry.whole.wire import Damaged, Integers
 
 ARRAYS = 5  # that a `Rounded` is packed as
 LARGEST = 1e15  # of a matrix's spread, so that squares and sums stay finite

@@ -16,9 +16,9 @@ from torch import nn
 from torch.nn.functional import cross_entropy, normalize
 
 from skerry.formats.whole import CodingSettings, WholeSettings
-from skerry.learning.whole.choosing import Pool
-from skerry.whole import gradients
-from skerry.whole.blocks import cut
+from skerry.merge.align.whole import gradients
+from skerry.merge.align.whole.blocks import cut
+from skerry.passes.whole.choosing import Pool
 
 TRIALS, READ, CLASSES, UNITS = 40, 0.95, 8, 512
 

@@ -11,8 +11,8 @@ from statistics import fmean
 
 import torch
 
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of, use_one_core
 from skerry.tasks.model import load_tensors
 from skerry.tasks.scoring import score
 

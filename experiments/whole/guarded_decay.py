@@ -6,7 +6,7 @@ from statistics import median
 from msgspec import Struct
 
 from skerry.formats.whole import PaceSettings
-from skerry.whole.losses import Losses
+from skerry.merge.align.whole.losses import Losses
 
 STALL = 0.05
 STRETCHES = 12  # of the progress

@@ -1,6 +1,6 @@
 """What one standing owner gave the next: each cohort's view exactly, and the weights and the optimizer nearly.
 
-It lost to `skerry.whole.states`. See journal/whole-passes.md.
+It lost to `skerry.merge.align.whole.states`. See journal/whole-passes.md.
 """
 
 from collections.abc import Mapping
@@ -8,12 +8,12 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
+from skerry.merge.align.whole import rounding, views, wire
+from skerry.merge.align.whole.rounding import Rounded
+from skerry.merge.align.whole.steps import Rule
+from skerry.merge.align.whole.views import View
+from skerry.merge.align.whole.wire import Damaged
 from skerry.tensors.addends import Values
-from skerry.whole import rounding, views, wire
-from skerry.whole.rounding import Rounded
-from skerry.whole.steps import Rule
-from skerry.whole.views import View
-from skerry.whole.wire import Damaged
 
 MOST_COHORTS = 4096
 

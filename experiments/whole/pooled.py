@@ -16,11 +16,11 @@ from torch.nn import functional as F
 from experiments.visits import study
 from experiments.whole import variants
 from skerry.formats.whole import WholeSettings
-from skerry.learning.whole.replica import Replica
-from skerry.whole import owner, steps
-from skerry.whole.states import State
-from skerry.whole.steering import Loss, Reading, Steering, steer
-from skerry.whole.views import View
+from skerry.merge.align.whole import owner, steps
+from skerry.merge.align.whole.states import State
+from skerry.merge.align.whole.steering import Loss, Reading, Steering, steer
+from skerry.merge.align.whole.views import View
+from skerry.passes.whole.replica import Replica
 
 OPTIONS = {
     "task": "wakes",

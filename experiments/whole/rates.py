@@ -15,11 +15,11 @@ from torch.nn import functional as F
 
 from benchmarks.zoo import rows as zoo_rows
 from skerry.formats.whole import WholeSettings
-from skerry.learning.whole.choosing import Pool
-from skerry.learning.whole.replica import Replica
+from skerry.merge.align.whole import gradients, pace, steps
+from skerry.merge.align.whole.losses import Loss, Losses
+from skerry.passes.whole.choosing import Pool
+from skerry.passes.whole.replica import Replica
 from skerry.tasks.loading import SiteInfo
-from skerry.whole import gradients, pace, steps
-from skerry.whole.losses import Loss, Losses
 
 OPTIONS = {"task": "recurrent", "seed": 1, "passes": 700, "rows": 256, "pool": 6, "site": 4000, "makes": 2}
 OPTIONS |= {"rate": 1.0, "decay": 4.0, "coded": 1, "wrong": 0.0, "flipped": 0}  # the last counts sites

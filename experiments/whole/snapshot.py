@@ -10,11 +10,11 @@ from typing import Self
 
 import numpy as np
 
+from skerry.merge.align.whole import wire
+from skerry.merge.align.whole.blocks import Block, spread
+from skerry.merge.align.whole.rounding import spacing_for
+from skerry.merge.align.whole.wire import Damaged, Integers
 from skerry.tensors.addends import Values
-from skerry.whole import wire
-from skerry.whole.blocks import Block, spread
-from skerry.whole.rounding import spacing_for
-from skerry.whole.wire import Damaged, Integers
 
 WHOLE_BASE = 64
 LEAST_SPREAD, LEAST_PACKED_SPREAD = 0.25, 0.1  # against the block's sizes: weights near 0 get no finer lattice

@@ -5,9 +5,9 @@ import torch
 from msgspec.structs import replace
 
 from experiments.visits.blocks import orthogonal as quickly_orthogonal
-from skerry.whole import steps
-from skerry.whole.blocks import spread
-from skerry.whole.steps import TINY
+from skerry.merge.align.whole import steps
+from skerry.merge.align.whole.blocks import spread
+from skerry.merge.align.whole.steps import TINY
 
 X = {}
 

@@ -17,6 +17,7 @@ from skerry.planning.gossip import partner
 ROUNDS = 24
 PLAN = SimpleNamespace(cells=((0, 1, 2, 3),), seed=1, cutoff_s=100.0, gossip=GossipPlan("sketch", ROUNDS, 1000, 2000))
 PLAN.sites, PLAN.budget = [SimpleNamespace(budget_bytes=10**6)] * 4, BudgetPlan(0, 0, 0, 0, 0)
+PLAN.site = PLAN.sites.__getitem__
 
 
 class Site:

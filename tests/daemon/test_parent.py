@@ -55,7 +55,7 @@ def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4
             fetched_parent_path=paths[index],
             find_parent=lambda: paths[index] if paths[index].exists() else None,
         )
-        peers, meter = SimpleNamespace(try_ask=try_ask), SimpleNamespace(affords=affords)
+        peers, meter = SimpleNamespace(try_ask=try_ask, directory=plan.sites), SimpleNamespace(affords=affords)
         return ParentModel(bundle, peers, meter, Random(index), give_up, asyncio.Event())
 
     async def all_at_once():

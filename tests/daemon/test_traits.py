@@ -7,8 +7,8 @@ from torch.utils.data import IterableDataset
 
 from skerry.daemon.traits import by_traits
 from skerry.data.batches import Rows, as_data
-from skerry.learning.traits import traits_of
 from skerry.tasks.loading import SiteInfo, load_task
+from skerry.trainer.traits import traits_of
 
 
 def named(change, sites=20, odd=1, form=Rows):

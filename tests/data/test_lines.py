@@ -351,3 +351,9 @@ def test_averages_of_other_lines_never_pass_for_rows(tmp_path, names):
 def test_a_remark_among_columns_that_spaces_divide_is_no_list(tmp_path, remark, above):
     text = "1 7 3 4\n" * above + f"# {remark}\n1 7 3 4\n"
     assert winds(read(tmp_path, text, names=["time", "wind", "temp", "power"])) == [7] * (above + 1)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells that caption from a turbine's name")
+def test_a_total_that_looks_like_a_turbine_does_not_train(tmp_path):
+    readings = "".join(f"{name},{number % 9},1\n" for name in ("North", "South") for number in range(100))
+    assert len(read(tmp_path, f"turbine,wind,power\n{readings}North Total,396,100\n")) == 200

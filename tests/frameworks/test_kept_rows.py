@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from torch.optim.lr_scheduler import LambdaLR
 
 from skerry.fleet.bundle import Bundle, ParentFile
 from tests.frameworks import test_lengths
@@ -32,3 +33,14 @@ def test_last_months_rows_train_beside_this_months(site, tmp_path, monkeypatch, 
     monkeypatch.setattr(Bundle, "init_from", None)
     site.bundle.settings = replace(site.bundle.settings, parent=ParentFile("elsewhere", ""))
     assert month() == old | set(new[0][:, 0].tolist())
+
+
+@pytest.mark.parametrize("site", [{"steps": 0}], indirect=True)
+@pytest.mark.parametrize("trainer", ["lightning", "transformers"])
+def test_in_a_refresh_they_take_no_step_and_the_site_is_recorded(site, tmp_path, trainer):  # noqa: F811
+    site.cutoff_at = 2
+    if trainer == "lightning":
+        assert not fit(site, lambda optimizer, _: LambdaLR(optimizer, lambda at: 1 / (1 + at))).rates
+    else:
+        assert not train(site, tmp_path)[1]
+    assert (site.last().label.steps, site.last().label.weight) == (0, len(ROWS[0]))

@@ -7,8 +7,8 @@ from pathlib import Path
 from safetensors.torch import save_file
 from torch import nn
 
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Trial
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.trial import Trial
 from skerry.tasks.model import load_tensors, restore
 
 

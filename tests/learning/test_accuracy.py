@@ -11,9 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.formats.align import AlignSettings
-from skerry.learning.simulate import members
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Aligning, Trial, WholePasses
+from skerry.lab.simulate import members
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.trial import Aligning, Trial, WholePasses
 
 FOLDER = Path(__file__).with_name("workloads")
 DIGITS = Path(__file__).parents[2] / "experiments" / "workloads" / "figures_shallow.py"
@@ -107,3 +107,19 @@ def test_sketched_passes_keep_most_of_what_two_sites_of_five_taught_before_they_
     """Passes that unlearn it are refused, so the average ships, which scores 69. With all sites the fleet has 85."""
     settings = trial(FOLDER / "clusters.py", 100, 64, sites=5, seed=1, steps=256, cache=str(tmp_path))
     assert run(replace(settings, whole=WholePasses(away=0.4, away_from=0.5, away_until=1)))["accuracy"] > 76
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing projects the average")
+def test_a_run_without_a_correction_keeps_a_unit_norm(tmp_path):
+    project = "\ndef project(model): model[0].weight.div_(100 * model[0].weight.norm())\n"
+    (task := tmp_path / "normed.py").write_text((FOLDER / "clusters.py").read_text() + project)
+    settings = Trial(str(task), sites=5, seed=1, steps=64, gossip=4, align=Aligning(on=False))
+    found = run(settings, lambda _, final, __: {"norm": 100 * float(final["0.weight"].norm())})
+    assert found["norm"] == pytest.approx(1, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows that judge at one site have trained at another")
+def test_sites_that_share_their_rows_ship_no_model_below_their_average():
+    """It ships about 56, and the average scores 62."""
+    found = run(trial(FOLDER / "copied.py", 100, 96, sites=4, seed=1, steps=64))
+    assert found["accuracy"] > found["plain_accuracy"] - 2

@@ -8,12 +8,12 @@ import torch
 from torch import nn
 
 from skerry.formats.whole import WholeSettings
-from skerry.learning.align.aligner import Aligner
 from skerry.learning.resting import RestingInPasses
-from skerry.learning.whole.replica import Replica
+from skerry.passes.sketched.aligner import Aligner
+from skerry.passes.whole.replica import Replica
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tensors.correction import apply
-from tests.learning.align.test_aligner import ROWS, SITES, Fleet, classifier, one_class_each
+from tests.passes.sketched.test_aligner import ROWS, SITES, Fleet, classifier, one_class_each
 
 
 def sketched(average, initial):

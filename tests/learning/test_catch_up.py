@@ -36,7 +36,7 @@ def train(site, begin, end):
 
 
 def test_a_wiped_site_fetches_the_model_however_few_the_rounds():
-    gossip, (peer, _) = veterans(share=0.7, method="whole", rounds=10, round_bytes=30_000)
+    gossip, (peer, _) = veterans(share=0.7, rounds=10, round_bytes=30_000)
     wiped = late(gossip, 0.7)
     far = distance(wiped, peer)
     assert gossip.rounds <= 12 and not wiped.mixer.may_contribute
@@ -44,13 +44,14 @@ def test_a_wiped_site_fetches_the_model_however_few_the_rounds():
     assert wiped.mixer.may_contribute and distance(wiped, peer) < 0.1 * far
 
 
-def test_a_site_remembers_that_it_has_fetched_the_model_and_one_that_went_ahead_has_not():
+def test_a_site_remembers_that_it_has_fetched_the_model_and_one_that_went_ahead_may_contribute():
     gossip, (peer, _) = veterans()
-    wiped, founder, restarted = late(gossip), late(gossip), Site(mlp(), gossip)
+    wiped, founder, restarted = late(gossip), late(gossip), late(gossip)
     fetch(founder, wiped)
     fetch(wiped, peer)
+    assert not restarted.mixer.may_contribute
     restarted.mixer.load_state_dict(copy.deepcopy(wiped.mixer.state_dict()))
-    assert restarted.mixer.has_fetched and founder.mixer.may_contribute and not founder.mixer.has_fetched
+    assert restarted.mixer.may_contribute and founder.mixer.may_contribute
 
 
 def test_without_gossip_a_late_site_contributes_only_if_it_has_made_up_enough():

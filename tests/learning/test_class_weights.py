@@ -7,11 +7,11 @@ import torch
 from skerry.formats.class_shares import FleetMix
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.score import Metric
-from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of
 from skerry.learning.statistics.class_prior import ClassPrior
-from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.passes.source.class_shift import ClassShift
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.scoring import score
 

@@ -10,9 +10,9 @@ from torch import nn
 
 import skerry
 from skerry.errors import BadInput
-from skerry.learning.simulate import trial as trials
-from skerry.learning.simulate.fleet import Fleet
-from skerry.learning.simulate.training import average, train
+from skerry.lab.simulate import trial as trials
+from skerry.lab.simulate.fleet import Fleet
+from skerry.lab.simulate.training import average, train
 from skerry.tasks.data_check import far_targets
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_tensors, restore

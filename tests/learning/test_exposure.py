@@ -6,17 +6,17 @@ from torch.nn.functional import normalize
 
 from skerry.data.batches import Rows, shuffled
 from skerry.formats.whole import CodingSettings, WholeSettings
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
-from skerry.learning.whole.member import Member
-from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.task_source import TaskSource
+from skerry.merge.align.whole import gradients
+from skerry.merge.align.whole.steering import Steering
+from skerry.passes.source.task_gradients import TaskGradients
+from skerry.passes.whole.member import Member
+from skerry.passes.whole.replica import Replica
+from skerry.passes.whole.task_source import TaskSource
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import layout_of, state_of
 from skerry.tensors.codec import Codec
-from skerry.whole import gradients
-from skerry.whole.steering import Steering
 from tests.trainer.sites import TASK
 
 SHOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit that only one row excites holds that row")

@@ -15,10 +15,14 @@ import skerry
 from skerry.data.batches import in_order, row_count, take
 from skerry.data.joined import rejoined
 from skerry.formats.lineage import Names
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.reporting import conflicts, unchecked
 from skerry.learning import kept
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.kept import Keeping, newest_first
+from skerry.passes.judge.judging import Judging
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.model import state_of
 
 SITE = SiteInfo(0, 4, "north", "", 0)
 Row = namedtuple("Row", "x y")
@@ -270,3 +274,28 @@ def test_a_loops_loader_gets_kept_rows_in_the_types_of_its_own(tmp_path):
     both = rejoined(own := dataset(2), site.month(own).data)
     x, y = next(iter(DataLoader(both, len(both))))
     assert set(x[:, 0].tolist()) == {1, 2} and y.dtype == torch.int16 and y.equal(x[:, 1].to(y))
+
+
+@pytest.mark.parametrize(("counts", "is_apart"), [((4000, 2000), True), ((200, 4000), False), ((4000, 200), False)])
+def test_kept_rows_are_scored_apart_unless_too_few_would_leave_the_site(tmp_path, counts, is_apart):
+    (site := Site(tmp_path)).month(rows(1, (0.1, 0), counts[0]))
+    gradients = site.month(rows(2, (0, 0.1), counts[1]))
+    states = dict.fromkeys(("average", "final", "parent"), state_of(model := gradients.model))
+    sums = Judging(SITE, counts[1], TrainingPlan(0, 32, 0, least_rows=48), model, states).by_task(gradients)
+    assert bool(sums.months) == is_apart != any("kept rows" in each for each in unchecked(sums, ["north"]))
+    if is_apart:
+        recent, earlier = (each.line_rows for each in sums.months)
+        assert recent[1] == earlier[2] == 0 and np.add(recent, earlier).tolist() == list(sums.line_rows)
+
+
+@pytest.mark.parametrize(("labels", "is_conflict"), [((0, 1, 2), False), ((0, 1, 1), True)])
+def test_a_class_that_is_lost_in_this_months_rows_too_is_no_conflict(tmp_path, labels, is_conflict):
+    """The parent fits both months, so dropping the kept rows would mend nothing."""
+    (site := Site(tmp_path)).month(rows(0, (0.2, 0.2)))
+    readings, classes = rows(1, (0.2, 0.2))
+    gradients, model = site.month((readings, torch.tensor(labels)[classes])), nn.Linear(4, 3)
+    weight = np.outer([0, 1, 2], [0, 1, 0, 0]).astype(np.float32)
+    parent, final = ({"weight": weight, "bias": np.float32([0, -0.5, last])} for last in (-2, -9))
+    states = {"average": parent, "final": final, "parent": parent}
+    sums = Judging(SITE, 4000, TrainingPlan(0, 32, 0, least_rows=48), model, states).by_task(gradients)
+    assert bool(conflicts(sums, None)) == is_conflict

@@ -12,9 +12,9 @@ from torch.nn import functional
 
 import skerry
 from skerry.data.batches import shuffled
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.kept import Keeping
 from skerry.learning.recipe import Recipe
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task
 from skerry.workloads import vibration
 

@@ -9,8 +9,8 @@ from skerry.learning.optimizer import FleetSGD
 from skerry.tasks.model import layout_of
 from skerry.tasks.tracing.layout import traced
 from skerry.trainer.soundness import Soundness
-from tests.learning.align.test_aligner import Fleet
 from tests.learning.fleet import Site, mlp, plan_for, play_round
+from tests.passes.sketched.test_aligner import Fleet
 
 masks = pytest.mark.parametrize("mask", [-30, -1e4, -1e9, torch.finfo(torch.float32).min, -torch.inf])
 FORBIDDEN = (torch.arange(20) - torch.arange(16)[:, None]) % 4 > 0
@@ -27,11 +27,10 @@ class Attending(nn.Module):
 
 
 @masks
-@pytest.mark.parametrize("method", ["sketch", "whole"])
-def test_gossip_brings_sites_together_and_leaves_masks_alone(mask, method):
+def test_gossip_brings_sites_together_and_leaves_masks_alone(mask):
     start = mlp()
     start[4].bias.data[2:], start[2].weight.data[:8] = mask, mask
-    plan = plan_for(start, method=method, round_bytes=2500 if method == "sketch" else 30_000)
+    plan = plan_for(start)
     a, b = sites = [Site(start, plan) for _ in range(2)]
     is_learned = a.weights > -20
     for index, site in enumerate(sites):

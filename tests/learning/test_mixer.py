@@ -4,6 +4,7 @@ import random
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from skerry.learning.gossip.mixer import BadTurn
@@ -67,12 +68,16 @@ def test_a_site_with_more_rows_moves_less():
     assert small.mixer.typical_weight == large.mixer.typical_weight == 505
 
 
-def test_the_whole_model_control_averages_exactly():
-    _, (a, b) = apart(method="whole", rounds=2, round_bytes=30_000)
-    mean = (a.weights + b.weights) / 2
-    exchange(a.mixer, b.mixer, 0)
-    assert torch.allclose(a.weights, mean, atol=1e-6)
-    assert torch.allclose(b.weights, mean, atol=1e-6)
+def test_a_run_that_began_with_whole_gossip_goes_on_with_sketches():
+    plan = replace(plan_for(start := mlp()), method="whole")
+    a, b = sites = [Site(start, plan) for _ in range(2)]
+    for index, site in enumerate(sites):
+        site.wander(0.02, seed=index)
+        site.mixer.load_state_dict({name: x for name, x in site.mixer.state_dict().items() if name != "allotment"})
+    before = (a.weights - b.weights).norm()
+    for number in range(8):
+        exchange(a.mixer, b.mixer, number)
+    assert (a.weights - b.weights).norm() < 0.9 * before
 
 
 class Assorted(nn.Module):
@@ -133,10 +138,9 @@ def test_steps_between_turns_are_kept():
     assert torch.allclose((a.weights + b.weights) / 2, mean + 4 * step, atol=1e-5)
 
 
-@pytest.mark.parametrize("method", ["sketch", "whole"])
-def test_a_damaged_turn_is_refused_or_does_bounded_harm(method):
+def test_a_damaged_turn_is_refused_or_does_bounded_harm():
     for seed in range(150):
-        _, (a, b) = apart(mlp(16), method=method, round_bytes=6000)
+        _, (a, b) = apart(mlp(16), round_bytes=6000)
         rng = random.Random(seed)
 
         def damage(number, turn, rng=rng, target=seed % 4):

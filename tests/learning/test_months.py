@@ -5,8 +5,8 @@ import torch
 from safetensors.torch import save_file
 from torch import nn
 
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.trial import Trial
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.trial import Trial
 from tests.learning.months import month
 
 PATTERNS = torch.randn(4, 8, 16, generator=torch.Generator().manual_seed(0))

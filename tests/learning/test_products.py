@@ -1,7 +1,7 @@
 import torch
 
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.learning.simulate.products import quick_products
+from skerry.lab.simulate.products import quick_products
 
 
 def test_quick_products_are_as_exact_as_float32_and_leave_no_setting_behind():

@@ -2,15 +2,22 @@
 
 import copy
 
+import numpy as np
 import pytest
 import torch
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from skerry.formats.whole import WholeSettings
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of
-from skerry.learning.whole.replica import Replica
-from skerry.tasks.model import load_state, state_of
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of
+from skerry.passes.whole.replica import Replica
+from skerry.tasks.conversion import convert
+from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.observers import start_observers
+from skerry.tensors import correction
+from skerry.tensors.state import state_digest
+from skerry.verify.correction import corrected
 
 TASK = """
 import torch
@@ -56,11 +63,8 @@ def test_a_quantised_model_learns_beyond_the_ranges_of_the_average(tmp_path, tur
     assert found["plain_score"] < -2 and found["score"] > -0.1
 
 
-ONE_SIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction moves no zero point")
-
-
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize(("version", "batches"), [(0, 100), (1, 0), pytest.param(0, 0, marks=ONE_SIDED)])
+@pytest.mark.parametrize(("version", "batches"), [(0, 100), (1, 0), (0, 0)])
 def test_a_site_that_saw_no_row_writes_ranges_that_suit_the_weights(version, batches):
     exec(TASK, task := {"VERSION": version})
     average, (features, _) = start_observers(task["build_model"]()), task["rows"](0)
@@ -76,7 +80,23 @@ def test_a_site_that_saw_no_row_writes_ranges_that_suit_the_weights(version, bat
         for block, values, errors in zip(member.blocks, weights, member.as_blocks(sums, 1), strict=True):
             values -= errors * (block.kind == "statistics")
     writer.load(zip(writer.blocks, weights, strict=True))
-    load_state(average, state_of(average) | writer.moved())
+    layout, before = layout_of(average), state_of(average)
+    chunks = correction.encode(before | writer.moved(), before, layout, 12)
+    load_state(average, after := correction.apply(before, chunks, layout))
+    assert state_digest(layout, corrected(layout, before, chunks)) == state_digest(layout, after)
     quantised = average.apply(task["quantization"].disable_observer)(features)
     exact = average.apply(task["quantization"].disable_fake_quant)(features)
     assert torch.dist(quantised, exact) < 0.1 * exact.norm()
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_run_that_an_earlier_release_planned_keeps_its_zero_points_and_its_chunks():
+    exec(TASK, task := {"VERSION": 0})
+    model = start_observers(task["build_model"]())
+    convert(model, layout := replace(layout_of(model), zero_points=UNSET))
+    before, replica = state_of(model), Replica(model, WholeSettings())
+    replica.load((block, block.base - 1) for block in replica.blocks)
+    assert all(np.array_equal(values, before[name]) for name, values in state_of(model).items() if "zero_point" in name)
+    floats = replace(layout, tensors=tuple(each for each in layout.tensors if each.is_float))
+    after = before | replica.moved()
+    assert correction.encode(after, before, layout, 12) == correction.encode(after, before, floats, 12)

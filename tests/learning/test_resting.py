@@ -10,7 +10,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from skerry.formats.whole import WholeSettings
 from skerry.learning.resting import RestingInPasses, Unmoved
-from skerry.learning.whole.replica import Replica
+from skerry.passes.whole.replica import Replica
 from skerry.tasks.model import state_of
 from tests.learning.fleet import Site, plan_for, play_round
 

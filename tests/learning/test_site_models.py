@@ -9,12 +9,12 @@ from torch import nn
 
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
-from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.personal import choosing, stand_ins, tuning
-from skerry.learning.personal.choosing import personalised
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, load_state
 from skerry.tasks.scoring import Prediction
+from skerry.trainer.personal import choosing, stand_ins, tuning
+from skerry.trainer.personal.choosing import personalised
 from skerry.validation.sums import Summing, Trial
 from tests.contracts import stating
 
@@ -51,9 +51,7 @@ class Site:
         self.final = initial_model(task, 0, None).eval()
         self.final.load_state_dict(fleets_weights(kind))
         training = TrainingPlan(None, 32, 1.0, least_rows=least_rows)
-        self.outcome, self.state = personalised(
-            task, lambda: copy.deepcopy(self.final), task.site_data(SITE), SITE, training
-        )
+        self.outcome, self.state = personalised(task, copy.deepcopy(self.final), task.site_data(SITE), SITE, training)
         self.own = copy.deepcopy(self.final)
         if self.state:
             load_state(self.own, self.state)
@@ -172,12 +170,12 @@ def loss(model, batch): return nn.functional.cross_entropy(model(-batch[0]), bat
 
 @pytest.mark.parametrize("name", ["alarms", "echoes", "flags", "modes", "signals", "temperatures"])
 def test_other_kinds_of_model_take_their_steps(name, monkeypatch):
-    for module, limit in (tuning, "STEPS"), (stand_ins, "TUNING_SETS"), (stand_ins, "CHECKING_SETS"):
+    for module, limit in (tuning, "STEPS"), (stand_ins, "TUNING_BATCHES"), (stand_ins, "CHECKING_BATCHES"):
         monkeypatch.setattr(module, limit, 1)
     monkeypatch.setattr(stand_ins, "FEWEST_FOUND", 0)
     task = load_task(f"skerry.tasks.{name}")
     model, final = initial_model(task, 0, None), initial_model(task, 0, None)
-    assert tuning.tune(model, final, TaskGradients(task, model, task.site_data(SITE), SITE), 0, balances=True) is None
+    assert tuning.tune(model, TaskGradients(task, model, task.site_data(SITE), SITE), 0, balances=True) is None
     assert not all(map(torch.equal, model.parameters(), final.parameters()))
 
 

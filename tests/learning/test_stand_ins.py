@@ -1,13 +1,21 @@
-import copy
-from dataclasses import replace
+from itertools import repeat
 
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional
 
-from skerry.learning.personal.stand_ins import StandIns
-from skerry.learning.personal.twin import Inputs, Twin
+import skerry
+from skerry.tasks.objective import Objective
+from skerry.trainer.personal import stand_ins
+from skerry.trainer.personal.stand_ins import StandIns
+
+
+@pytest.fixture(autouse=True)
+def few(monkeypatch):
+    monkeypatch.setattr(stand_ins, "TUNING_BATCHES", 1)
+    monkeypatch.setattr(stand_ins, "CHECKING_BATCHES", 2)
+    torch.manual_seed(0)
 
 
 class Typed(nn.Module):
@@ -20,52 +28,60 @@ class Typed(nn.Module):
 
 
 def test_stand_ins_move_the_readings_and_not_a_category_among_them():
-    torch.manual_seed(0)
     model, rows = Typed(), torch.column_stack([torch.zeros(64, 2), torch.arange(64) % 4])
-    stand_ins = StandIns(Twin(copy.deepcopy(model), model), Inputs(((rows,), {}), 64), [torch.full((2, 3), 5.0)], 0)
-    assert stand_ins.forgetting() == 0
+    found = StandIns(model, Objective("quantities"), repeat((rows, torch.zeros(64, 2))), None, 0)
+    assert found.forgetting() == 0
     model.net.weight.data += 1  # which no real row shows
-    assert stand_ins.forgetting() > 1
+    assert found.forgetting() > 1
 
 
-ENCODINGS = {
-    "one hot": lambda model, codes: functional.one_hot(codes, 8).float(),
-    "compared": lambda model, codes: codes.float()[:, None] == torch.arange(8),
-    "scattered": lambda model, codes: torch.zeros(len(codes), 8).scatter_(1, codes[:, None], 1),
-    "a bare table": lambda model, codes: model.table[codes],
-}
+class Coded(nn.Module):
+    """Only the code 7 gives the last class, and the site has never logged it."""
 
-
-class Coded(nn.Linear):
-    def __init__(self, encode):
-        super().__init__(11, 2)
-        self.encode, self.table = encode, nn.Parameter(torch.eye(8))
+    def __init__(self, encoding):
+        super().__init__()
+        self.table, self.encoding = nn.Embedding.from_pretrained(torch.eye(8), freeze=False), encoding
 
     def forward(self, readings, codes):
-        return super().forward(torch.cat([readings, self.encode(self, codes)], 1))
+        numbers = {
+            "embedding": lambda: self.table(codes),
+            "one hot": lambda: functional.one_hot(codes, 8).float(),
+            "a bare table": lambda: self.table.weight[codes],
+        }[self.encoding]()
+        return torch.column_stack([readings[:, 0].tanh(), -readings[:, 0].tanh(), 10 * numbers[:, 7] - 5])
 
 
-@pytest.mark.parametrize("encoding", ENCODINGS)
-def test_a_codes_numbers_can_be_moved_however_the_model_encodes_it(encoding):
-    model, rows = Coded(ENCODINGS[encoding]), Inputs(((torch.randn(12, 3), torch.randint(8, (12,))), {}), 12)
-    values = (twin := Twin(copy.deepcopy(model), model)).movable(rows)
-    moves = {key: torch.ones(each.shape) for key, each in values.items() if each.shape == (12, 8)}
-    change = twin.parent(replace(rows, moves=moves)) - twin.parent(rows)
-    torch.testing.assert_close(change, model.weight[:, 3:].sum(1).expand(12, 2))
+def of_coded(encoding, retired=()):
+    batch = torch.randn(72, 3), torch.randint(7, (72,)), torch.randint(2, (72,))
+    objective = Objective("classes", None, skerry.Contract(skerry.Classes(retired=retired)))
+    return StandIns(model := Coded(encoding), objective, repeat(batch), torch.arange(3) == 2, 0), model
+
+
+def test_a_fault_that_shows_in_an_embedding_is_checked():
+    found, model = of_coded("embedding")
+    assert found.can_check and found.forgetting() == 0
+    model.table.weight.data[:, 7] -= 1
+    assert found.forgetting() > 1
+
+
+@pytest.mark.parametrize("encoding", ["one hot", "a bare table"])
+def test_a_fault_that_no_stand_in_reaches_cannot_be_checked_unless_it_is_retired(encoding):
+    assert not of_coded(encoding)[0].can_check
+    assert of_coded(encoding, retired=[2])[0].can_check
 
 
 class Masked(nn.Module):
     def __init__(self):
         super().__init__()
-        self.tokens, self.layer = nn.Embedding(9, 6), nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
+        self.tokens, self.places = nn.Embedding(9, 8), nn.Embedding(5, 8)
+        self.layer = nn.TransformerEncoderLayer(8, 2, 16, 0.0, batch_first=True)
 
     def forward(self, tokens, mask):
-        values, places = self.tokens(tokens), torch.linspace(0, 1, 5).expand(len(tokens), 5)
-        values = torch.cat([values, places[..., None], torch.zeros_like(values[..., :1])], 2)
-        values = self.layer(values, src_key_padding_mask=mask == 0) * mask[..., None]
+        values = self.layer(self.tokens(tokens) + self.places(torch.arange(5)), src_key_padding_mask=mask == 0)
         return (mask[:, None].float() @ values)[:, 0] / mask.sum(1, keepdim=True)
 
 
-def test_masks_positions_and_padding_are_not_moved():
-    model, rows = Masked(), Inputs(((torch.randint(9, (12, 5)), torch.ones(12, 5, dtype=torch.int64)), {}), 12)
-    assert [each.shape for each in Twin(copy.deepcopy(model), model).movable(rows).values()] == [(12, 5, 6)]
+def test_masks_and_positions_are_not_moved():
+    batch = torch.randint(9, (12, 5)), torch.ones(12, 5, dtype=torch.int64), torch.zeros(12, 8)
+    found = StandIns(Masked(), Objective("quantities"), repeat(batch), None, 0)
+    assert [each.shape for each in next(found._tuning)[0].moves] == [(12, 5, 8)]

@@ -6,8 +6,8 @@ import pytest
 import torch
 from torch import nn
 
-from skerry.learning.simulate import trial as trials
-from skerry.learning.simulate.run import run
+from skerry.lab.simulate import trial as trials
+from skerry.lab.simulate.run import run
 from skerry.tasks.loading import Task
 
 

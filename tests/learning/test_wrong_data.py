@@ -1,8 +1,8 @@
 """What sites with random labels cost a simulated fleet."""
 
 from benchmarks.bad_sites.tasks import write_task
-from skerry.learning.simulate.run import run
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.run import run
+from skerry.lab.simulate.sweep import grid, trial_of
 from skerry.workloads.spoiling import bad_sites
 
 SITES, SHARE = 24, 0.125

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from skerry.formats.align import AlignPlan, Course, SumSize, TurnReport
 from skerry.formats.align_messages import Handover
-from skerry.merge.align import steering
-from skerry.merge.align.course import after, next_turn, passes_left
+from skerry.merge.align.turns import steering
+from skerry.merge.align.turns.course import after, next_turn, passes_left
 
 CELLS = 8
 PLAN = AlignPlan(SumSize(1, 2000, 2000), 3, 60, 40, 1, 5.0, 100_000, handover_passes=25.0)

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from skerry.formats.align import BACK_TOO_LATE, ORDERED, SHORT_OF_BYTES, bitmap
 from skerry.formats.manifest import Record
 from skerry.formats.visits import VisitPlan
-from skerry.merge.holding import Waits
-from skerry.merge.visits import absences
-from skerry.merge.visits import course as rules
+from skerry.merge.align.holding import Waits
+from skerry.merge.align.visits import absences
+from skerry.merge.align.visits import course as rules
 
 CELLS, LAPS, VISIT_BYTES = 6, 30, 1000
 ENDING_S, MERGE_S = 50, 4100
@@ -25,14 +25,15 @@ def run(
     finishers=None,
     is_calm=lambda _: True,
     missed=b"",
+    missed_from=0,
 ):
     """Returns the last course, the bytes that each cell's members have left, and each visit's share.
 
     `unseen_s` is the time since the cutoff that no visit has counted, by the clock of a visit's caller.
     """
     course, left, shares = rules.first(plan, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
-    course = replace(course, missed=missed)
     for number in range(10_000):
+        course = replace(course, missed=missed * (number >= missed_from))
         if is_dark(cell := number % CELLS, number // CELLS):
             course = rules.darkened(course, cell, 0)
             continue
@@ -126,6 +127,13 @@ def test_the_last_lap_of_a_short_run_with_bytes_to_spare_finishes_it(laps, durat
     assert sorted(finishers) == list(range(CELLS))
 
 
+@pytest.mark.parametrize("missed_from", range(LAPS * CELLS - CELLS, LAPS * CELLS + CELLS))
+def test_a_site_that_leaves_near_the_planned_end_leaves_every_cell_a_last_visit(missed_from):
+    struck = {"took_s": lambda number: 10 + 30 * (number % 2), "is_calm": lambda number: not number % 2}
+    course, _, shares = run(500, missed=b"\1", missed_from=missed_from, finishers=(finishers := {}), **struck)
+    assert sorted(finishers) == list(range(CELLS)) and course.progress > 0.99 and shares[-1] < 0.05
+
+
 def test_a_cell_that_is_dark_for_two_laps_makes_nobody_a_finisher():
     run(is_dark=lambda cell, lap: cell == 2 and lap in (17, 18), finishers=(finishers := {}))
     assert min(finishers.values()) > rules.FINISHING
@@ -156,3 +164,9 @@ def test_a_region_that_returns_too_late_to_be_learned_is_reported(away, trouble)
 def test_a_region_that_returns_sets_the_schedule_back_and_ordinary_weather_does_not():
     calm = course_after(0, 0, 0, 0).progress
     assert course_after(5, 13, 6, 12).progress == calm and course_after(5, 30, 30, 8).progress < calm - 0.2
+
+
+@pytest.mark.parametrize(("visit_s", "gradient_s"), [(6, 2), (12, 3), (40, 4)])
+def test_a_fleet_that_is_late_in_bad_weather_shortens_only_a_gradient_that_is_much_of_a_visit(visit_s, gradient_s):
+    course = replace(rules.first(PLAN, CELLS), visit_s=visit_s, trouble=rules.LATE, tries=10, departures=10)
+    assert rules.gradient_s(replace(PLAN, gradient_s=4), course) == gradient_s

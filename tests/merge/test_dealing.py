@@ -8,9 +8,9 @@ from skerry.fleet.cells import Topology, deal
 from skerry.formats.plan import SitePlan
 from skerry.formats.visit_messages import Baton
 from skerry.formats.visits import Lineage, VisitPlan
-from skerry.merge.visits import course as rules
-from skerry.merge.visits.dealing import best_view
-from skerry.merge.visits.seating import MISSED_CALLS, Dealer, with_missed_calls
+from skerry.merge.align.visits import course as rules
+from skerry.merge.align.visits.dealing import best_view
+from skerry.merge.align.visits.seating import MISSED_CALLS, Dealer, with_missed_calls
 
 SMALL, LARGE, ONE = [32_768, *[262_144] * 4, 9_000], [40_000, *[262_144] * 190, 70_000], [50_000]
 UNEVEN = [260_000, *[251_904] * 84, *[251_392] * 112, 70_000]  # as when a matrix's sides are no multiples of 512

@@ -1,4 +1,4 @@
-from skerry.merge.visits.gauge import RATED_VISITS, Gauge
+from skerry.merge.align.visits.gauge import RATED_VISITS, Gauge
 
 
 def test_downloads_that_share_a_link_show_its_whole_rate():

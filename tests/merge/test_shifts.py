@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from skerry.formats.visit_messages import Baton
 from skerry.formats.visits import VisitPlan, cell_of
-from skerry.merge.visits import course as rules
-from skerry.merge.visits import shifts
+from skerry.merge.align.visits import course as rules
+from skerry.merge.align.visits import shifts
 
 LAPS = 42
 PLAN = VisitPlan(LAPS, 100, 80, 1400, 250, 0, 10.0, 1.0, 1e9, 128, shift_cells=4)

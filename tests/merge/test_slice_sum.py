@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 from skerry.fleet.cells import Topology
 from skerry.formats.align_messages import Addend, SliceName, Total
-from skerry.merge.align.brisk_pass import Count, counted, lacks_in
-from skerry.merge.align.slice_sum import Round, SliceSum
-from skerry.merge.align.tree import Tree
+from skerry.merge.align.turns.brisk_pass import Count, counted, lacks_in
+from skerry.merge.align.turns.slice_sum import Round, SliceSum
+from skerry.merge.align.turns.tree import Tree
 from skerry.waiting import Signal
 
 NAME = SliceName(0, 0, 0, b"")

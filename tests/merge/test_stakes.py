@@ -8,7 +8,7 @@ import torch
 
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.manifest import Record
-from skerry.merge.holding import REBOOT_S, Waits
+from skerry.merge.align.holding import REBOOT_S, Waits
 from skerry.tasks.contract import Contract
 from skerry.tasks.objective import Objective
 from skerry.trainer.class_counter import ClassCounter

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from skerry.formats.visit_messages import Fetch, Wanted
-from skerry.merge.visits.states import DRIFTING_STEPS, TOTALS_KEPT, Dated, States, Step
+from skerry.merge.align.visits.states import DRIFTING_STEPS, TOTALS_KEPT, Dated, States, Step
 
 BULK = bytes(1000)
 

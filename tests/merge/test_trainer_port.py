@@ -5,8 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.merge.align.log import Log
-from skerry.merge.align.trainer_port import MOST_BEGINNINGS, Offer, TrainerPort, Work
+from skerry.merge.align.dialogue import Offer
+from skerry.merge.align.turns.log import Log
+from skerry.merge.align.turns.trainer_port import MOST_BEGINNINGS, TrainerPort, Work
 
 STARTING_S = 100
 

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from skerry.fleet.cells import Topology
-from skerry.merge.align.tree import Tree
+from skerry.merge.align.turns.tree import Tree
 
 
 @pytest.mark.parametrize(("cells", "size"), [(1, 4), (1, 7), (1, 40), (2, 5), (5, 9)])

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.formats.class_shares import encode_shares
+from skerry.formats.hits import Hits
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
@@ -308,3 +309,30 @@ def test_a_parent_that_few_sites_could_score_is_not_kept():
     some, others = beside_parent([100, 100], 0.96, 0.8, 2), recalls([100, 100], 0.9, 0.9, 5)
     assert prefers_parent(some, None) and not prefers_parent(some + others, None)
     assert not prefers_parent(others, None)
+
+
+@pytest.mark.parametrize(("recent", "prefers"), [(0.99, False), (0.9, True)])
+def test_kept_rows_bring_the_parent_back_only_if_this_months_show_no_clear_gain(recent, prefers):
+    def with_parent(rows, final):
+        sums = recalls([rows, rows], 0.9, final, 4)
+        return replace(sums, parent=sums.average)
+
+    both = with_parent(1000, (recent + 0.6) / 2)
+    assert prefers_parent(both, None)
+    assert prefers_parent(replace(both, months=(with_parent(500, recent), with_parent(500, 0.6))), None) is prefers
+
+
+@pytest.mark.parametrize(
+    ("recall", "found", "ships"),
+    [(0.9, (8, 0), True), (0.9, (8, 3), False), (0.9, (3, 0), False), (0.85, (8, 0), False)],
+)
+def test_passes_that_alone_find_a_fault_of_eight_training_rows_ship_unless_they_clearly_lose(recall, found, ships):
+    ours, theirs = (Hits((64, 64, 8), (60, 60, each)) for each in found)
+    assert improves(recalls([500, 500], 0.9, recall, 4, loss=1.1, trained=(ours, theirs, theirs))) is ships
+
+
+@pytest.mark.parametrize(("kept", "ships"), [(0.88, True), (0.8, False)])
+def test_a_clear_gain_on_this_months_rows_ships_unless_all_rows_show_a_clear_loss(kept, ships):
+    recent, earlier = (recalls([500, 500], 0.9, each, 4) for each in (0.92, kept))
+    both = recalls([1000, 1000], 0.9, (0.92 + kept) / 2, 4, loss=1.1)
+    assert not improves(both) and improves(replace(both, months=(recent, earlier))) is ships

@@ -14,11 +14,11 @@ from benchmarks.links.patterns import Trial, measure
 from skerry.budget.meter import Purpose
 from skerry.errors import RunFailed
 from skerry.formats.plan import LinkPlan
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import Network, Rates, address
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel, Unreachable
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import Network, Rates, address
 
 
 @pytest.fixture(scope="module", autouse=True)

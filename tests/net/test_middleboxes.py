@@ -1,6 +1,7 @@
 """Paths that forget connections or drop large packets, made with nftables in a network namespace."""
 
 import asyncio
+import socket
 import subprocess
 
 import pytest
@@ -8,9 +9,10 @@ import uvloop
 
 from skerry.budget.meter import Purpose
 from skerry.errors import RunFailed
+from skerry.lab.rehearsal.forks import in_fork
+from skerry.lab.rehearsal.namespaces import Network, Rates
 from skerry.net.path_mtu import PathMtu
-from skerry.rehearsal.forks import in_fork
-from skerry.rehearsal.namespaces import Network, Rates
+from skerry.net.sockets.kernel import retry_within
 from tests.net.harness import fleet_of, until
 
 PATIENCE_S = 5
@@ -101,6 +103,29 @@ def test_a_link_that_goes_down_twice_is_not_taken_for_a_path_that_drops_large_pa
             subprocess.run(["/sbin/nft", "flush", "ruleset"], check=True)
             assert not [fields for event, fields in a.events if event == "smaller_packets"]
             assert await asking == LARGE
+
+    in_namespace(scenario)
+
+
+def test_a_connection_that_has_proved_its_path_outlives_a_short_outage_without_a_dial(tmp_path):
+    with socket.socket() as sock:
+        if not retry_within(sock, 1):
+            pytest.skip("this kernel cannot bound its waits between retransmissions")
+
+    async def scenario():
+        async with fleet_of(tmp_path, patience_s=2 * PATIENCE_S) as fleet:
+            a, _ = await fleet.start_all()
+            await a.ask(1, LARGE)
+            await asyncio.sleep(PATIENCE_S / 2)
+            await a.ask(1)
+            (kept,), dials = a.connections, dict(a.transport._dials)
+            drop("meta l4proto tcp")
+            asking = asyncio.create_task(a.ask(1, LARGE, 60))
+            await until(lambda: kept.stream.is_quiet)
+            await asyncio.sleep(1.5)
+            subprocess.run(["/sbin/nft", "flush", "ruleset"], check=True)
+            assert await asking == LARGE
+            assert (a.connections, a.transport._dials) == ([kept], dials)
 
     in_namespace(scenario)
 

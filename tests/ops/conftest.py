@@ -1,5 +1,6 @@
 import os
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -16,4 +17,5 @@ def project(tmp_path):
         process.wait()
         snapshot = read_snapshot(project.site(name) / "status.json")
         if snapshot and project.bundle(name).is_occupied:  # a daemon that `skerry.join` started
-            os.kill(snapshot.pid, signal.SIGKILL)
+            with suppress(ProcessLookupError):  # or a dying child of the node still holds the lock
+                os.kill(snapshot.pid, signal.SIGKILL)

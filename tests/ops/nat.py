@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from functools import partial
 
-from skerry.rehearsal.namespaces import Network, Rates, address
+from skerry.lab.rehearsal.namespaces import Network, Rates, address
 
 SHARED_ADDRESS = "100.64.0.1"
 

@@ -30,7 +30,7 @@ class BusyTransport:
 
 def test_status_hears_every_live_site_of_2000_and_gives_up_on_the_dead(monkeypatch):
     sites, transport = [SimpleNamespace(name=str(site)) for site in range(2000)], BusyTransport(dead={7, 1999})
-    plan = SimpleNamespace(sites=sites, link=SimpleNamespace(patience_s=3.3))
+    plan = SimpleNamespace(site=sites.__getitem__, link=SimpleNamespace(patience_s=3.3))
     monkeypatch.setattr(calling, "read_answer", bytes)
     monkeypatch.setattr(calling, "now", lambda: transport.now_s, raising=False)
     caller = calling.Caller(SimpleNamespace(plan=plan, index=OBSERVER), transport)

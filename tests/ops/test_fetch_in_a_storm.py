@@ -35,7 +35,8 @@ async def call(site, parcel, patience_s, expect_bytes):
 def test_the_wait_for_scores_says_for_whom_and_ends_with_one_look_after_the_grace_period(monkeypatch, score):
     monkeypatch.setattr(calling, "read_answer", lambda _: score)
     link, merge = SimpleNamespace(patience_s=PATIENCE_S), SimpleNamespace(grace_s=GRACE_S)
-    bundle = SimpleNamespace(plan=SimpleNamespace(sites=SITES, link=link, merge=merge), index=OBSERVER)
+    plan = SimpleNamespace(sites=SITES, everyone=SITES, site=SITES.__getitem__, link=link, merge=merge)
+    bundle = SimpleNamespace(plan=plan, index=OBSERVER)
     observer, timeline, said = calling.Caller(bundle, SimpleNamespace(call=call)), Timeline(), []
     unscored = {site.name: None for site in SITES}
     waiting = Process(timeline).create_task(fetch._ask_again(observer, unscored, bool, 600, "the scores", said.append))

@@ -36,6 +36,7 @@ class Status(Struct):
     model_digest: str | None
     average_digest: str | None = "a"
     outcome: str = "contributed"
+    budget_bytes: int = 0
 
 
 @pytest.fixture

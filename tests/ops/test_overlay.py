@@ -11,7 +11,7 @@ import pytest
 
 from skerry.daemon.snapshot import read_snapshot
 from skerry.fleet.bundle import Bundle
-from skerry.rehearsal.namespaces import address
+from skerry.lab.rehearsal.namespaces import address
 from tests.fleets import write_fleet
 from tests.ops.nat import SHARED_ADDRESS, Nat, can_run_overlay
 from tests.ops.projects import await_passes, skerry, skerry_json

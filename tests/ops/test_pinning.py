@@ -11,10 +11,10 @@ from skerry.daemon.event_log import read_events
 from skerry.daemon.inspection import STATUS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.ops.fetch import planned_weights
 from skerry.ops.observer import observing
 from skerry.ops.task_checks import check_data
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
 from skerry.trainer.aligning.judging import judge

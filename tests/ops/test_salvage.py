@@ -15,8 +15,9 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.learner import FolderLearner
 from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.formats.lineage import Form
 from skerry.ops.salvage import plan_salvage
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.scales import fold
@@ -316,6 +317,7 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
         pass
     salvage(project, "--without", "east")
     parent = SimpleNamespace(excluded=(), corrections=(), cut_short=None, absent=None, untaught=())
+    parent.form = Form(keeps_rows=True)
     parent.contributors = [SimpleNamespace(site=name, weight=len(name)) for name in ("east", "north", "retired")]
     monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: parent)
     with (west := project.bundle("west")).occupy():

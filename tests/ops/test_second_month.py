@@ -58,6 +58,9 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     manifest = read_manifest(second / "final.safetensors")
     assert manifest.parent == "january" and [entry.site for entry in manifest.excluded] == ["away"]
     assert {entry.site for entry in manifest.contributors} == set(running)
+    shaped = {name: skerry_json("verify", second, "--site", name) for name in ("west", "away", "nowhere")}
+    assert [each["answer"] for each in shaped.values()] == ["yes", "could not check", "no"]
+    assert shaped["west"]["runs"] == ["january"]
     assert project.bundle("new").fetched_parent_path.read_bytes() == (result / "final.safetensors").read_bytes()
     for name, ages in {"north": {0, 1}, "new": {0}}.items():
         assert set(torch.load(project.site(name) / "kept/february.pt")["rows"]["ages"].tolist()) == ages
@@ -80,7 +83,9 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
         "task",
     }
     assert list(verdict["unseen"]) == ["away"] and not manifest.cut_short
-    assert verdict["notes"] == ([] if manifest.corrections else [f"The final model is the average: {NO_GAIN}."])
+    unchecked, *notes = verdict["notes"]  # most of January's rows are February's too, so few kept ones judge
+    assert unchecked.startswith("Unchecked: east, north, south had too few rows to check whether their kept rows")
+    assert notes == ([] if manifest.corrections else [f"The final model is the average: {NO_GAIN}."])
     fleet = skerry_json("status", project.observer)
     assert not fleet["problems"] and not any(project.events(name, "drift_warning") for name in running)
 

@@ -77,3 +77,30 @@ def test_doctor_fails_where_the_neighbours_cannot_pay_for_the_parent(project):
     assert not probe(*others, north)
     for bundles in [north], [north, *others], [Bundle.open(project.observer), north, *others]:
         assert "is missing at north, and the neighbours lack" in probe(*bundles)
+
+
+GROWN = """
+import skerry
+from torch import nn
+
+def build_model():
+    model = nn.Sequential(nn.Linear(1, 256), nn.ReLU(), nn.Linear(256, {outputs}))
+    return {model}
+
+def site_data(site):
+    return skerry.read_rows("only at the sites.csv", ["Oil", "Bearing"], features=["Wind"], regression=True)
+"""
+
+
+def test_ranges_for_new_columns_come_too_late_for_a_run_that_has_begun_and_provision_says_so(project, caplog):
+    def provision(model):
+        caplog.clear()
+        (project.folder / "task.py").write_text(GROWN.format(outputs=2, model=model))
+        project.provision()
+        return "the scales of its new columns. To get one, give the run a new name" in caplog.text
+
+    (project.folder / "task.py").write_text(GROWN.format(outputs=1, model="model"))
+    pretrain(project, "grown")
+    project.set(start="in 0 s", budget="20 MB")
+    assert not provision("model") and not provision("model  # mended")
+    assert provision("skerry.clamped(model, [(0, 25)], targets=[(40, 70), (60, 90)])")

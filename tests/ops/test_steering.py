@@ -10,6 +10,7 @@ import torch
 from safetensors.torch import load_file
 
 from skerry.fleet.bundle import Bundle
+from skerry.formats.orders import End
 from skerry.net.tls.identity import Identity
 from skerry.net.tls.signatures import is_genuine, sign_order
 from tests.ops.projects import SITES, Project, await_passes, skerry, skerry_json
@@ -106,10 +107,11 @@ def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_i
 
     assert not skerry_json("finish", project.observer)["quick"]
     assert "try --quick first" in " ".join(skerry("finish", project.observer, "--give-up", status=2).split())
-    (project.observer / "cutoffs.json").unlink()
-    (project.observer / "cutoffs.json").mkdir()  # so the order cannot be noted, and stands all the same
+    (notes,) = project.observer.glob("orders-*.json")
+    notes.unlink()
+    notes.mkdir()  # so the order cannot be noted, and stands all the same
     assert skerry_json("finish", project.observer, "--quick")["quick"]
-    (project.observer / "cutoffs.json").rmdir()
+    notes.rmdir()
     assert skerry_json("finish", project.observer)["quick"]
     manifest = skerry_json("fetch", project.observer, "--out", out, "--wait")["manifest"]
     assert manifest["stage"] == "final" and manifest["cut_short"]
@@ -135,11 +137,11 @@ def test_only_the_present_observer_can_order_this_run(project, tmp_path, trick):
         signer = Bundle.open(other.observer).identity_dir
     elif trick == "a retired key":
         project.provision("--replace", "observer")
-    order = sign_order(signer, digest[::-1] if trick == "another run" else digest, 20.0)
+    order = sign_order(signer, digest[::-1] if trick == "another run" else digest, End(20.0))
     if trick == "another time":
-        order = msgspec.structs.replace(order, cutoff_s=10.0)
+        order = msgspec.structs.replace(order, deed=End(10.0))
     elif trick == "giving up":
-        order = msgspec.structs.replace(order, gives_up=True)
+        order = msgspec.structs.replace(order, deed=End(20.0, gives_up=True))
     assert is_genuine(Identity.load(project.bundle("east").identity_dir), digest, order) == (trick == "none")
 
 

@@ -39,7 +39,7 @@ def test_the_other_sites_answers_are_kept(monkeypatch, kind):
 
     monkeypatch.setattr(inspection, "Snapshot", Snapshot)
     monkeypatch.setattr(deflated, "MOST_BYTES", 4096)
-    plan = SimpleNamespace(sites=[SimpleNamespace(name=name) for name in "ab"], link=SimpleNamespace(patience_s=9))
+    plan = SimpleNamespace(site=lambda index: SimpleNamespace(name="ab"[index]), link=SimpleNamespace(patience_s=9))
     caller = calling.Caller(SimpleNamespace(plan=plan, index=OBSERVER), SimpleNamespace(call=call))
     snapshots, silent = asyncio.run(caller.inspect(inspection.STATUS, [0, 1]))
     assert snapshots == {"a": Snapshot()} and "cannot be read" in silent["b"]

@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.fleet.bundle import Bundle
+from skerry.formats.lineage import Form
 from skerry.formats.status import Waiting
 from skerry.ops.watch.logbook import open_logbook
 from skerry.ops.watch.pacing import share_bytes
 from skerry.ops.watch.page import render
 from skerry.ops.watch.server import serving
 from tests.ops.projects import SITES
-from tests.ops.watched import Fleet, plan_of
+from tests.ops.watched import Fleet, current_of, plan_of
 from tests.trainer.sites import PATIENCE_S, wait_until
 
 playwright = pytest.importorskip("playwright.sync_api")
@@ -74,6 +75,7 @@ def test_a_real_fleet_from_before_its_nodes_start_until_fetch(project, open_page
     expect(page.locator("#notice")).to_contain_text("The run has ended: 4 of 4 sites")
     expect(page.locator("#merge")).to_contain_text(re.compile(r"accuracy [\d.]+% on [\d,]+ withheld rows"))
     expect(page.locator("#withheld svg")).to_be_visible()
+    expect(page.locator("#score svg")).to_be_visible()
     expect(page.locator("#next")).to_have_text("Next look: none")
 
     project.processes["watch"].send_signal(signal.SIGINT)
@@ -109,6 +111,40 @@ def test_any_fleet_fits_the_page_and_its_names_stay_text(sites, open_page):
         page.locator("#cells").get_by_title(MARKUP).click()
         for place in ("h1", "#site h2", "#regions", "#waits", "#problems"):
             expect(page.locator(place)).to_contain_text(MARKUP)
+        assert not page.locator("img").count()
+        for width in (400, 1366):
+            page.set_viewport_size({"width": width, "height": 768})
+            assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_the_score_the_recalls_and_a_rising_loss_are_shown_with_their_ages(open_page):
+    plan = plan_of(64)
+    plan = replace(plan, layout=replace(plan.layout, form=Form(outputs=("ok", "gear", MARKUP))))
+    fleet = Fleet(plan)
+
+    def learn():
+        passes = max(0, int(fleet.now_s - plan.cutoff_s) // 60)
+        for site in range(64) if passes else ():
+            recalls = 90, min(80, 20 + passes // 4), 40 if site == 0 else None
+            losses = (1, 0.5, 0.7, 0.8, 0.9) if passes > 500 else (1, 0.5)
+            fleet.changes[site] = {"current": current_of(passes, recalls, losses=losses)}
+
+    early = fleet.run(54, between=learn), fleet.now_s
+    late, shown = (fleet.run(62, between=learn), fleet.now_s), [early]
+    with serving(0, lambda *asked: render(*shown[-1], *asked)) as address:
+        page = open_page(address)
+        expect(page.locator("#score p")).to_contain_text(re.compile(r"accuracy 8\d\.\d%, balanced accuracy 70.0%"))
+        expect(page.locator("#recalls .name")).to_have_text([MARKUP, "gear", "ok"])
+        expect(page.locator("#recalls tr").nth(1)).to_contain_text("80.0%")
+        heights = [float(x.split(",")[1]) for x in page.locator("#score polyline").get_attribute("points").split()]
+        assert len(heights) > 3 and heights[0] > heights[-1]
+        expect(page.locator("#problems")).not_to_contain_text("keeps rising")
+
+        shown.append(late)
+        expect(page.locator("#problems")).to_contain_text("keeps rising, from 0.5 to 0.9")
+        shown.append((late[0], late[1] + 100 * 3600))  # in which no site was heard
+        for place in "#score h2 .age", "#recalls .age >> nth=0", "#problems tr:has-text('keeps rising') .age":
+            expect(page.locator(place)).to_have_text(re.compile(r"^(1\d\d|4)[.\d]* (h|d)"))
         assert not page.locator("img").count()
         for width in (400, 1366):
             page.set_viewport_size({"width": width, "height": 768})

@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from safetensors.torch import load_file
 
 from skerry.daemon.doctor_usage import DoctorUsage
-from skerry.merge.fitness import UNTRAINED
+from skerry.merge.average.fitness import UNTRAINED
 from skerry.tensors.files import read_manifest
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.trainer.sites import wait_until

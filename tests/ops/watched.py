@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from skerry.daemon.inspection import STATUS, answer_inspection
 from skerry.formats.align import AlignStatus
+from skerry.formats.current import Current, Sums
+from skerry.formats.tally import Tally
 from skerry.ops.watch.logbook import Logbook
 from skerry.ops.watch.watcher import Watcher
 from skerry.planning.planner import plan_for
@@ -25,6 +27,14 @@ def plan_of(sites, observer_bytes=108_000):
     return replace(plan, cutoff_s=48 * 3600, budget=replace(plan.budget, observer_bytes=observer_bytes))
 
 
+def current_of(passes, recalls, rows=100, losses=(1.0,), weight=1000):
+    """A site has that many withheld rows of each class for which it has a recall."""
+    counts = [0 if each is None else rows for each in recalls]
+    found = [(each or 0) * count / 100 for each, count in zip(recalls, counts, strict=True)]
+    sums = Sums(sum(counts), Tally("classes", [found, counts]), tuple(counts))
+    return Current(f"model {passes}", passes, weight, tuple(losses), sums)
+
+
 class Fleet:
     def __init__(self, plan, *, keeps_connections=True):
         self.plan, self.keeps_connections, self.now_s, self.end_s = plan, keeps_connections, -60.0, 71 * 3600
@@ -38,7 +48,7 @@ class Fleet:
 
     async def inspect(self, question, sites):
         (site,) = sites
-        name = self.plan.sites[site].name
+        name = self.plan.site(site).name
         self.asked[site].append(self.now_s)
         if site in self.down:
             return {}, {name: self.down[site]}

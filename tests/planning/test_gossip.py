@@ -32,9 +32,8 @@ def test_a_plan_fits_its_allowance(method, models, overhead_bytes):
     allowance_bytes = int(models * LAYOUT.model_bytes)
     gossip = plan_gossip(LAYOUT, method, allowance_bytes, packet_overhead_bytes=overhead_bytes, **NORTH_SEA)
     assert gossip_bytes(gossip, overhead_bytes) <= allowance_bytes
-    if method == "sketch":
-        assert gossip_bytes(gossip, overhead_bytes) > 0.99 * allowance_bytes
-        assert 0 < round_progress(gossip, 0) < round_progress(gossip, gossip.rounds - 1) < 1
+    assert gossip_bytes(gossip, overhead_bytes) > 0.99 * allowance_bytes
+    assert 0 < round_progress(gossip, 0) < round_progress(gossip, gossip.rounds - 1) < 1
 
 
 def test_a_short_run_has_fewer_and_larger_rounds():

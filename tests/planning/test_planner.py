@@ -80,7 +80,7 @@ def test_by_default_a_larger_budget_is_put_to_use_unless_the_passes_fill_their_t
 
 
 def test_gossip_passes_the_merge_when_told_to():
-    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole", turns="sketch")))
+    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, turns="sketch")))
     assert told.bytes_by_purpose["gossip"] > 18 * M
 
 

@@ -5,8 +5,8 @@ import dataclasses
 import pytest
 from torch import nn
 
-from skerry.learning.simulate.site import Site
-from skerry.learning.simulate.trial import Trial, set_up
+from skerry.lab.simulate.site import Site
+from skerry.lab.simulate.trial import Trial, set_up
 from skerry.planning.choice import LEAN_ROUNDS
 from skerry.planning.core import with_core_of
 from skerry.planning.forecast import forecast

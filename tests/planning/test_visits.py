@@ -3,14 +3,16 @@ import dataclasses
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import UNMETERED_BYTES, SitePlan
+from skerry.merge.align.visits import course
 from skerry.planning.align import work_s
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
-from skerry.whole.cutting import block_shapes
+from skerry.tensors.cutting import block_shapes
 from tests.planning.test_align import HOUR_S, northwake, request
 
 
@@ -51,6 +53,15 @@ def test_owners_stand_unless_a_small_model_in_a_large_calm_fleet_cannot_pay_for_
     assert plan_for(northwake(turns="whole")).align.visits.is_standing
     assert not plan_for(request(600, turns="whole")).align.visits.is_standing
     assert plan_for(request(600, turns="whole", offline=0.15)).align.visits.is_standing
+
+
+def test_spare_hours_go_to_the_rows_of_a_large_model_alone_and_only_while_they_are_spare():
+    small, large = (plan_for(each).align.visits for each in (request(600, turns="whole"), northwake(turns="whole")))
+    assert not small.least_gradient_s and large.gradient_s > 1.4 * large.least_gradient_s
+    calm = course.first(large, 18)
+    slow = replace(calm, visit_s=1.2 * calm.visit_s)
+    assert [course.gradient_s(large, each) for each in (calm, slow)] == [large.gradient_s, large.least_gradient_s]
+    assert course.visits_left(large, slow) == course.visits_left(large, calm)
 
 
 def test_a_larger_model_takes_more_rows_in_a_pass():
@@ -176,13 +187,27 @@ def test_other_fleets_keep_the_usual_cells(asked):
     assert plan_for(asked).cells == asked.cells
 
 
-def test_many_sites_round_the_result_to_fewer_bits_and_a_small_budget_to_one_less():
-    asked = [(600, 5, "whole"), (600, 2.5, "whole"), (600, 5, "sketch"), (96, 5, "whole")]
+def test_many_sites_round_the_result_to_fewer_bits_the_more_they_are_short_of_passes():
+    asked = [(600, 5, "whole"), (300, 5, "whole"), (600, 2.5, "whole"), (600, 5, "sketch"), (96, 5, "whole")]
     plans = (plan_for(request(sites, models=models, turns=turns)) for sites, models, turns in asked)
-    assert [plan.align.sums.final_bits for plan in plans] == [6.5, 5.5, 8, 8]
+    assert [plan.align.sums.final_bits for plan in plans] == [7.5, 6.5, 5.5, 8, 8]
 
 
 def test_cells_take_shifts_only_with_enough_cells_and_laps_and_no_parent():
     asked = [(600, {}), (600, {"models": 3}), (600, {"parent": "last-month"}), (200, {})]
     plans = (plan_for(request(sites, turns="whole", **changes)) for sites, changes in asked)
     assert [bool(plan.align.visits.shift_cells) for plan in plans] == [True, False, False, False]
+
+
+def test_many_sites_damp_steep_directions_unless_they_have_a_parent_and_fewer_passes_take_longer_steps():
+    asked = [(600, {}), (600, {"models": 2.5}), (600, {"parent": "last-month"}), (96, {})]
+    found = [plan_for(request(sites, turns="whole", **changes)).align.visits.settings for sites, changes in asked]
+    assert [bool(each.step.damping) for each in found] == [True, True, False, False]
+    assert 1.3 < found[0].pace.least_boost < 0.8 * found[1].pace.least_boost
+    assert not found[2].pace.least_boost and not found[3].pace.least_boost
+
+
+def test_a_damped_step_takes_shifts_in_fewer_laps():
+    visits = plan_for(request(600, turns="whole", most_passes=18)).align.visits
+    assert visits.shift_cells and visits.laps == 18
+    assert not plan_for(request(96, turns="whole", most_passes=18, cell_size=8)).align.visits.shift_cells

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from skerry.cell.clock import RunClock
 from skerry.cli.main import main
 from skerry.daemon.daemon import Daemon
-from skerry.rehearsal import rehearsal
-from skerry.rehearsal.launcher import Launcher
+from skerry.lab.rehearsal import rehearsal
+from skerry.lab.rehearsal.launcher import Launcher
 
 LOOK_EVERY_S = 0.1
 CRAWL = 0.1  # of the usual pace, so that a trainer that never catches up still lets the run end

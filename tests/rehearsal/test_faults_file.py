@@ -4,9 +4,9 @@ import pytest
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import SitePlan
+from skerry.lab.rehearsal.faults import Faults
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
-from skerry.rehearsal.faults import Faults
 from tests.rehearsal.rehearsals import write_faults
 
 T_S = 4.0

@@ -4,7 +4,7 @@ import pytest
 
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
-from skerry.rehearsal.folder import OWN_FILES, RUNS_FOLDER, own_folder
+from skerry.lab.rehearsal.folder import OWN_FILES, RUNS_FOLDER, own_folder
 from tests.ops.projects import Project
 
 LAST = ["rehearsal.json", "plan.json", "sites/north/identity/key.pem", "sites/north/final.safetensors"]

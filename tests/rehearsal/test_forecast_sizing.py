@@ -12,16 +12,16 @@ from skerry.data.sampling import sample_of
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.learning.simulate.fleet import Fleet
-from skerry.learning.simulate.real import RealRun
-from skerry.learning.simulate.training import train
-from skerry.learning.simulate.trial import following, set_up
+from skerry.lab.forecast.census import Census, Device
+from skerry.lab.forecast.limits import limits
+from skerry.lab.forecast.progress import Countdown
+from skerry.lab.forecast.sizing import Machine, Sizing
+from skerry.lab.forecast.smaller import Smaller
+from skerry.lab.simulate.fleet import Fleet
+from skerry.lab.simulate.real import RealRun
+from skerry.lab.simulate.training import train
+from skerry.lab.simulate.trial import following, set_up
 from skerry.planning.planner import make_plan
-from skerry.rehearsal.forecast.census import Census, Device
-from skerry.rehearsal.forecast.limits import limits
-from skerry.rehearsal.forecast.progress import Countdown
-from skerry.rehearsal.forecast.sizing import Machine, Sizing
-from skerry.rehearsal.forecast.smaller import Smaller
 from skerry.tasks.model import describe_run
 
 FLEET = """

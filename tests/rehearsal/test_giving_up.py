@@ -1,14 +1,19 @@
 """A rehearsal outlasts the fleet's wait for trainers, unless the fleet could not seal anyway."""
 
+import io
+import math
 import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from rich.console import Console
 
+from skerry.formats.orders import Terms
+from skerry.lab.rehearsal.launcher import Launcher, Setup
+from skerry.lab.rehearsal.progress import Display
+from skerry.lab.rehearsal.site import RehearsedSite
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S
-from skerry.rehearsal.launcher import Launcher, Setup
-from skerry.rehearsal.site import RehearsedSite
 
 
 @pytest.mark.parametrize("stage", ["aligning", "sealing"])
@@ -35,7 +40,7 @@ def test_a_rehearsal_is_not_given_up_while_the_fleet_waits_for_trainers(tmp_path
 def test_a_pass_or_a_piece_counts_as_progress(tmp_path, monkeypatch, pieces, passes, has_moved):
     def look(pieces, passes):
         status = SimpleNamespace(site=SimpleNamespace(pieces_held=pieces, align=SimpleNamespace(passes=passes)))
-        monkeypatch.setattr("skerry.rehearsal.site.read_snapshot", lambda _: status)
+        monkeypatch.setattr("skerry.lab.rehearsal.site.read_snapshot", lambda _: status)
         launcher._last_progress_unix_s = 0
         launcher._look_for_progress()
         return launcher._last_progress_unix_s > 0
@@ -44,3 +49,11 @@ def test_a_pass_or_a_piece_counts_as_progress(tmp_path, monkeypatch, pieces, pas
     launcher = Launcher(Setup(tmp_path, SimpleNamespace(cells=[range(1)]), ()), Mock(), Mock())
     launcher._sites = {0: site}
     assert look(8, 3) and look(pieces, passes) == has_moved
+
+
+def test_the_progress_line_shows_a_pause_and_leaves_its_time_out():
+    display = Display(screen := Console(file=io.StringIO(), width=200))
+    with display.following(SimpleNamespace(start_unix_s=time.time() - 500, cutoff_s=60)):
+        display.terms = Terms(((20, math.inf),))
+        display.show(["training"])
+    assert "paused by order, 40 s to the cutoff: 1 training" in screen.file.getvalue()

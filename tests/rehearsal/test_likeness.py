@@ -7,8 +7,8 @@ from rich.console import Console
 from torch import nn
 
 from skerry.fleet.config import load_fleet
-from skerry.rehearsal import rehearsal
-from skerry.rehearsal.survey import Survey
+from skerry.lab.rehearsal import rehearsal
+from skerry.lab.rehearsal.survey import Survey
 from skerry.tasks.model import layout_of
 from tests.fleets import write_fleet
 

@@ -73,6 +73,8 @@ def test_a_site_that_logs_watts_is_named_and_gets_the_model_and_a_wild_cell_is_n
     [excluded] = read_manifest(run.out / "sites/site-3/final.safetensors").excluded
     assert excluded.site == "site-3" and "do not suit the run's scales" in excluded.reason
     assert not failed(run.out) and run.summary["score"]["r2"] > 98 and run.summary["withheld"]["final"] > 98
+    unserved = [check.name for check in verify(run.out).use if check.status == "failed"]
+    assert excluded.refused_rows == 400 and unserved == ["readings"]  # it has a fifth of the rows
     assert "most of the target is out of range" in (run.out / "sites/site-3/status.json").read_text()
     assert "feature 1 is far from its usual values" in (run.out / "sites/site-0/status.json").read_text()
 

@@ -6,8 +6,8 @@ import sys
 
 import pytest
 
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.kept import Keeping
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.loading import SiteInfo, load_task
 from tests.rehearsal.rehearsals import Rehearsal, failed
 from tests.rehearsal.test_absent_faults import LOOP, TASK, recalls, write_parent

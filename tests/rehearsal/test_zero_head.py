@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from skerry.learning.simulate.run import run as simulate
-from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.lab.simulate.run import run as simulate
+from skerry.lab.simulate.sweep import grid, trial_of
 from skerry.tensors.files import read_state
 from tests.rehearsal.rehearsals import Rehearsal, failed
 

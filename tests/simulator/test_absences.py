@@ -6,7 +6,7 @@ import pytest
 
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.align.attendance import Attendance
+from skerry.merge.align.turns.attendance import Attendance
 from tests.simulator.telling import contributors, run_to, status
 from tests.simulator.turns import (
     aligning,

@@ -8,9 +8,10 @@ import pytest
 from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.align.attendance import SLOW_SITES_EVERY, Attendance
-from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES, STUCK
-from skerry.merge.align.trainer_port import Offer, TrainerPort
+from skerry.merge.align.dialogue import Offer
+from skerry.merge.align.turns.attendance import SLOW_SITES_EVERY, Attendance
+from skerry.merge.align.turns.steering import ORDERED, SHORT_OF_BYTES, STUCK
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.net.packets import Packets
 from skerry.planning.forecast import forecast
 from tests.simulator.telling import contributors, run_to, status, story
@@ -60,7 +61,7 @@ def test_a_root_that_reboots_with_the_others_addends_in_hand_gets_them_again():
         run_to_pass(fleet, 3)
         root = root_of(fleet)
         fleet.machines[root].incarnation.learner.gradient_s = 100  # so that it holds their calls
-        with mock.patch("skerry.merge.align.pacing.OVERDUE", 3):
+        with mock.patch("skerry.merge.align.turns.pacing.OVERDUE", 3):
             run_to_pass(fleet, 4)
             fleet.run_for(1.5 * fleet.plan.align.pass_s)
             trouble.crash(root, power_loss=True)()

@@ -10,7 +10,7 @@ from simulator import weather
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
-from skerry.merge.align.steering import CHURN, STUCK
+from skerry.merge.align.turns.steering import CHURN, STUCK
 from tests.simulator.telling import run_to, story
 from tests.simulator.turns import (
     align_of,

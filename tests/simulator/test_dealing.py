@@ -48,8 +48,10 @@ def test_every_piece_is_on_two_disks_when_it_is_proposed_though_a_member_has_a_f
         heal()
 
 
-def test_the_pieces_of_a_dead_site_are_found_where_they_were_dealt_though_others_add_them():
-    with story(8) as (fleet, trouble):
+@pytest.mark.parametrize("seed", [1, 2, 10])
+def test_the_pieces_of_a_dead_site_are_found_where_they_were_dealt_though_others_add_them(seed):
+    """Pulls that were put off end together, or the first site to finish would pay for everybody."""
+    with story(8, seed=seed) as (fleet, trouble):
         leave_too_little_for_three_copies(fleet, 3.5)
         run_to(fleet, "cutoff")
         heal = trouble.isolate([7], [0])
@@ -58,3 +60,5 @@ def test_the_pieces_of_a_dead_site_are_found_where_they_were_dealt_though_others
         trouble.crash(0, power_loss=True)
         heal()
         assert 0 in contributors(fleet)
+        least_bytes = min(machine.incarnation.site.account.ledger.bulk_room for machine in fleet.running())
+        assert least_bytes > fleet.plan.merge.contribution_bytes / 4

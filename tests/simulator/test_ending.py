@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from simulator import healing, weather
+from simulator import healing, scenario, weather
 from simulator.broken import Broken
 from simulator.checks import Checks
 from simulator.desk import StandInDesk
@@ -16,7 +16,7 @@ from simulator.visit_checks import mean_steps
 from skerry.formats.align import GIVEN_UP, Outcome, TurnReport
 from skerry.formats.messages import ORDERER, Finish
 from skerry.merge.align.stage import Align
-from skerry.merge.visits.course import NO_RESULT
+from skerry.merge.align.visits.course import NO_RESULT
 from tests.simulator.telling import DAY_S, SEATINGS, run_to, status, story
 
 KINDS = pytest.mark.parametrize(("whole", "cells"), [(True, 2), (False, 1), (False, 3)])
@@ -296,7 +296,7 @@ def test_every_site_reports_a_retreat_once(monkeypatch):
 
 @KINDS
 def test_the_checks_take_no_reason_for_passes_that_were_never_judged(monkeypatch, whole, cells):
-    monkeypatch.setattr("skerry.merge.align.steering.outcome_of", lambda *_: Outcome(cut_short="a reason"))
+    monkeypatch.setattr("skerry.merge.align.turns.steering.outcome_of", lambda *_: Outcome(cut_short="a reason"))
     with pytest.raises(Broken, match="none was judged"), fleet_of(whole, cells) as (fleet, _):
         fleet.record(fleet.machines[0], "FAULT planted")
 
@@ -383,3 +383,19 @@ def test_a_hand_over_goes_through_a_third_cell_if_two_cannot_reach_each_other():
         assert not fleet.events("turn_skipped") and turns[2] == (2,)
         heal()
         assert shipped(fleet) >= planned_passes(fleet.plan) - 3
+
+
+@pytest.mark.parametrize(("whole", "cells"), [(True, 3), (False, 1), (False, 3)])
+@pytest.mark.parametrize("is_writer_lost", [False, True])
+def test_passes_outlast_the_rot_of_every_disk_that_has_their_result(whole, cells, is_writer_lost):
+    with fleet_of(whole, cells, size=5) as (fleet, trouble):
+        run_to(fleet, "aligned")
+        for machine in fleet.machines:
+            trouble.rot_pieces(machine.site, 1.0)
+        if is_writer_lost:
+            trouble.crash(fleet.events("result_written" if whole else "handed_over")[-1].site)()
+        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
+
+
+def test_so_they_do_in_the_seed_that_showed_it():
+    assert not scenario.run_seed(44002651, small=True)[0].broken

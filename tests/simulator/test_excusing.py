@@ -5,7 +5,7 @@ import pytest
 from simulator.healing import FAULTS
 from simulator.orders import give_order
 from simulator.plans import planned_passes
-from skerry.merge.holding import HELD, PACED, STALLS, Waits
+from skerry.merge.align.holding import HELD, PACED, STALLS, Waits
 from tests.simulator.telling import status
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
 from tests.simulator.test_holding import hold, own_classes  # noqa: F401

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.formats.align_messages import Total
-from skerry.merge.align.log import Log
+from skerry.merge.align.turns.log import Log
 from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import run_to
 from tests.simulator.turns import aligning, leave_no_spare_time, log_of, run_to_pass

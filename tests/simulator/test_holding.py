@@ -12,8 +12,9 @@ from simulator.plans import planned_passes
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.traces import Meeting
-from skerry.merge.align.trainer_port import Totals, TrainerPort
-from skerry.merge.holding import PACED
+from skerry.merge.align.dialogue import Totals
+from skerry.merge.align.holding import PACED
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.merge.learner import Gossiped
 from tests.simulator.telling import DAY_S, contributors, run_to
 from tests.simulator.test_ending import KINDS, fleet_of, make_passes, shipped, waits
@@ -63,6 +64,21 @@ def test_the_wait_for_a_dead_site_costs_neither_passes_nor_the_deadline(whole, c
         run_to(fleet, "aligned")
         assert fleet.now_s < fleet.plan.duration_s
         assert fleet.events("aligned")[0].fields["passes"] >= planned_passes(fleet.plan) - 1
+
+
+@KINDS
+def test_a_quick_order_ends_the_wait_so_that_giving_up_afterwards_keeps_the_passes(own_classes, whole, cells):
+    with fleet_of(whole, cells) as (fleet, trouble):
+        make_passes(fleet, 2)
+        trouble.crash(min(fleet.plan.cells[0], key=weight_of), power_loss=True)
+        passes = hold(fleet)
+        fleet.run_for(20)
+        give_order(fleet, fleet.running()[0].site, fleet.cutoff_s, quick=True)
+        fleet.run_for(110)
+        assert HELD not in waits(fleet)
+        give_order(fleet, fleet.running()[0].site, fleet.cutoff_s, quick=True, gives_up=True)
+        assert fleet.run_until(lambda: fleet.finals, DAY_S)
+        assert fleet.events("aligned")[0].fields["passes"] >= passes
 
 
 @KINDS
@@ -273,3 +289,16 @@ def test_the_passes_do_not_wait_for_the_share_that_the_plan_expects_to_be_offlin
 
 def test_an_absence_that_spans_two_turns_is_noticed_once():
     assert not run_seed(45000413)[0].broken
+
+
+@pytest.mark.parametrize(("leaves_at", "misses", "is_held"), [(0, 0.2, False), (0, 0.4, True), (0.6, 0.3, True)])
+def test_early_passes_go_on_without_a_region_to_keep_the_spare_time(leaves_at, misses, is_held):
+    with fleet_of(True, 4, passes=16, shift_cells=2, spare_models=3) as (fleet, trouble):
+        planned = planned_passes(fleet.plan)
+        make_passes(fleet, leaves_at * planned)
+        heal = FAULTS["offline"](trouble, [max(cell, key=weight_of) for cell in fleet.plan.cells])
+        while not fleet.events("passes_held") and fleet.annals.most_passes < (leaves_at + misses) * planned:
+            fleet.run_for(5)
+        assert bool(fleet.events("passes_held")) == is_held
+        heal()
+        assert shipped(fleet) >= planned

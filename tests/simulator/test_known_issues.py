@@ -4,11 +4,12 @@ from random import Random
 
 import pytest
 
-from simulator import scenario, weather
+from simulator import weather
 from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting, planned_passes
+from skerry.formats.chunks import CHUNKS_PREFIX
 from tests.simulator.telling import DAY_S, run_to, status, story
 from tests.simulator.test_ending import fleet_of, shipped
 from tests.simulator.test_running_low import SMALL, spend
@@ -26,6 +27,18 @@ def test_a_finished_site_that_loses_its_disk_twenty_times_gets_the_model_again()
             trouble.crash(0, disk="empty")()
             fleet.run_for(HOUR_S)
         assert status(fleet, 0).model_digest
+
+
+@known("two copies of a site each forfeit the other's open tranche, again and again", Broken)
+def test_a_site_on_a_small_budget_gets_the_model_though_a_copy_of_it_ran_in_the_merge():
+    with story(12, cell_size=16, passes=None, **SMALL | {"round_trip_s": 0.05}) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        spend(fleet, 0, leaving_bytes=1_400_000)
+        fleet.run_for(2)
+        trouble.crash(0)()
+        heal = trouble.clone(0, "old")
+        fleet.run_for(HOUR_S)
+        heal()
 
 
 @known("a site with an empty disk must send a few kB to learn that it may send nothing")
@@ -97,9 +110,15 @@ def test_a_small_budget_keeps_half_of_its_passes_under_churn():
         assert 2 * fleet.events("aligned")[0].fields["passes"] >= planned_passes(plan)
 
 
-@known("nothing makes the result again")
-def test_passes_outlast_the_rot_of_every_disk_that_has_their_result():
-    assert not scenario.run_seed(44002651, small=True)[0].broken
+@known("nothing makes the result again", Broken)
+def test_passes_outlast_the_loss_of_every_copy_of_their_result():
+    with fleet_of(True, 3, size=5) as (fleet, trouble):
+        run_to(fleet, "aligned")
+        for machine in fleet.machines:
+            lost = {key: None for key in machine.piece_db.values if key.startswith(CHUNKS_PREFIX)}
+            machine.piece_db.write(fleet.now_s, lost)
+            trouble.crash(machine.site)()
+        assert shipped(fleet)
 
 
 @known("whole passes offer only their last model")

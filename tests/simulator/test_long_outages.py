@@ -6,8 +6,8 @@ import pytest
 
 from simulator.plans import HOUR_S
 from simulator.stand_ins import StandInLearner
-from skerry.merge.align.rounds import Rounds
-from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.align.turns.rounds import Rounds
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from tests.simulator.telling import DAY_S, contributors, run_to
 from tests.simulator.turns import PASSES, align_of, aligning, has_all_passes, heard, run_to_pass, run_to_turn, sealed
 

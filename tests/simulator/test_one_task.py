@@ -10,8 +10,8 @@ from skerry.cell.run_task import STALE
 from skerry.formats.manifest import Flaw
 from skerry.formats.status import Waiting
 from skerry.formats.task_version import TaskVersion
-from skerry.merge.fitness import EARLIER_TASK, UNTRAINED
-from skerry.merge.store import BETTER_WEIGHTS
+from skerry.merge.average.fitness import EARLIER_TASK, UNTRAINED
+from skerry.merge.average.store import BETTER_WEIGHTS
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 
 FIRST, MENDED, UNDONE = TaskVersion(1, "first"), TaskVersion(2, "mended"), TaskVersion(3, "first")

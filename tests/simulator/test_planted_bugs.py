@@ -16,8 +16,9 @@ from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.cell.voter import Voter
 from skerry.formats.manifest import Exclusion, Seal
-from skerry.merge import decide
-from skerry.merge.commit import Commit
+from skerry.merge.average import decide
+from skerry.merge.average.commit import Commit
+from skerry.merge.average.sum import Sum
 from skerry.merge.keeping import placement
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.piece_store import PieceStore
@@ -25,7 +26,6 @@ from skerry.merge.seal import canvass, proposer, verdict
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.proposer import Proposer
 from skerry.merge.seal.stage import Sealing
-from skerry.merge.sum import Sum
 from tests.simulator import test_latecomers as late
 from tests.simulator import test_sealing as sealing
 from tests.simulator import test_stories as stories

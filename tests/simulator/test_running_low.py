@@ -14,8 +14,8 @@ from skerry.budget import account
 from skerry.budget.meter import Purpose
 from skerry.formats.series import copy_series, piece_key
 from skerry.formats.status import Waiting
+from skerry.merge.average.store import SAVED
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.store import SAVED
 from tests.simulator.given import sealing
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 

@@ -230,6 +230,19 @@ def test_a_quick_order_without_trainers_ends_by_itself_or_sooner_after_giving_up
         assert sealed_passes(fleet) == [] and final(fleet).cut_short == UNSCORED
 
 
+def test_giving_up_ends_the_wait_for_trainers_that_keep_starting():
+    with sealing(4, duration_s=4 * HOUR_S) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        give_order(fleet, 0, fleet.cutoff_s, quick=True)
+        until_all(fleet, "sealing")
+        for machine in fleet.machines:
+            machine.trainer_start_s = DAY_S
+        restart(trouble, range(4))
+        fleet.run_for(60)
+        give_order(fleet, 0, fleet.cutoff_s, quick=True, gives_up=True)
+        assert fleet.run_until(lambda: fleet.finals, 120)
+
+
 @pytest.mark.parametrize("after_s", [1300, 1520])
 def test_giving_up_is_noticed_at_once_however_long_the_seal_has_waited(after_s):
     with sealing(4, duration_s=20 * HOUR_S) as (fleet, trouble):
@@ -261,7 +274,7 @@ def test_a_quick_order_leaves_time_to_mend_running_sites_by_a_restart(fault):
         assert sealed_passes(fleet) == [1000]
 
 
-def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_are_down():
+def test_after_an_order_to_give_up_the_seal_does_not_wait_long_for_sites_that_are_down():
     with sealing(5, 5) as (fleet, trouble):
         until_all(fleet, "averaged")
         weights = {int(each.site[5:]): each.weight for each in fleet.averages[0].manifest.contributors}
@@ -269,7 +282,7 @@ def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_a
         assert 2 * sum(map(weights.get, giants)) > sum(weights.values())
         for site in giants:
             trouble.crash(site)
-        give_order(fleet, min(weights, key=weights.get), fleet.cutoff_s, quick=True)
+        give_order(fleet, min(weights, key=weights.get), fleet.cutoff_s, quick=True, gives_up=True)
         assert final(fleet).cut_short == UNSCORED and sealing_s(fleet) < LEAST_TRAINERS_S / 2
 
 

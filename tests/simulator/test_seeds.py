@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 
+from simulator import visit_faults
 from simulator.plans import Setting
 from simulator.scenario import draw_setting, run_seed
 from simulator.timing import measure
@@ -27,6 +28,12 @@ def test_every_promise_holds_where_upkeep_takes_much_of_the_budget(group):
     seeds = [seed for seed in range(360) if draw_setting(Random(seed), small=True).sites <= 40]
     outcomes = [run_seed(seed, small=True)[0] for seed in seeds[group::GROUPS]]
     assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
+
+
+@pytest.mark.parametrize("run", [run_seed, visit_faults.run_seed], ids=["sketched", "whole"])
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_every_promise_holds_through_pauses_and_extensions(run, seed):
+    assert not run(seed, steer=True)[0].broken
 
 
 def test_a_seed_replays_exactly_in_another_process_with_other_hashes():

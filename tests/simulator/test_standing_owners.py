@@ -13,7 +13,7 @@ from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.visit_checks import mean_steps, sealed_states
 from simulator.weather import Weather
 from skerry.budget.meter import Purpose
-from skerry.merge.visits.states import LOST_VISITS
+from skerry.merge.align.visits.states import LOST_VISITS
 from tests.simulator.telling import DAY_S, SEATINGS, contributors, run_to, seat, story
 
 LOTS = 4
@@ -112,12 +112,22 @@ def test_an_owner_that_is_short_of_bytes_loses_no_step(left):
         assert outcome(fleet) == (0, 0)
 
 
-def test_a_member_that_leaves_while_it_sends_its_gradient_sends_only_the_rest():
+MISSES_ITS_STEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a step does not wait for a member that began last and then left"
+)
+
+
+@pytest.mark.parametrize("begins", ["first", pytest.param("last", marks=MISSES_ITS_STEP)])
+def test_a_member_that_leaves_while_it_sends_its_gradient_sends_only_the_rest(begins):
     def sent_bytes(pause_s):
         with standing(parameters=20_000_000, passes=4) as (fleet, trouble):
             site_at(fleet, "visit", 7)
             site_at(fleet, "visit_followed", 7)
-            member = min({*fleet.plan.cells[0]}.difference(*seats(fleet)))
+            unseated = {*fleet.plan.cells[0]}.difference(*seats(fleet))
+            assert begins == "last" or fleet.run_until(
+                lambda: (at := fleet.history[-1]).name == "visit_updated" and at.site in unseated, DAY_S
+            )
+            member = fleet.history[-1].site if begins == "first" else min(unseated)
             for other in {*fleet.plan.cells[0]} - {member}:  # so that it is back before they have sent theirs
                 trouble.slow_down(other, 0.6)
             sent = len(fleet.events("visit_sent", member))
@@ -128,6 +138,7 @@ def test_a_member_that_leaves_while_it_sends_its_gradient_sends_only_the_rest():
             fleet.timeline.after(pause_s, trouble.go_offline(member))
             site_at(fleet, "visit_stepped", 7)
             assert fleet.history[-1].fields["members"] == 6
+            assert fleet.run_until(lambda: steps_in(fleet, 7) == len(seats(fleet)), DAY_S)
             return fleet.network.sent_bytes[member][Purpose.PASSES] - before
 
     def gradient_bytes(fleet):
@@ -180,3 +191,17 @@ def test_outages_in_a_large_average_cost_time_and_few_bytes():
             return sum(sent[Purpose.STORE] + sent[Purpose.SUM] for sent in fleet.network.sent_bytes)
 
     assert summing_bytes(0.15) < 1.1 * summing_bytes(0)
+
+
+def test_a_member_that_is_back_before_the_next_visit_begins_is_in_the_step():
+    with standing() as (fleet, trouble):
+        site_at(fleet, "visit", 8)
+        member = next(site for site in fleet.plan.cells[1] if not any(site in pair for pair in seats(fleet)))
+        assert fleet.run_until(lambda: fleet.history[-1][1:3] == (member, "visit_sent"), DAY_S)
+        heal = trouble.go_offline(member)
+        resume = trouble.pause(site_at(fleet, "visit_calling", 9))
+        fleet.timeline.after(2, heal)
+        fleet.run_for(fleet.plan.align.visits.visit_s / 2)
+        resume()
+        assert outcome(fleet) == (0, 0)
+        assert max(e.fields["members"] for e in fleet.events("visit_stepped") if e.fields["number"] == 8) == 6

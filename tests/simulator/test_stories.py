@@ -61,12 +61,7 @@ def copies_that_a_dead_keepers_mates_send(precision, seed=1):
 
 @pytest.mark.parametrize(
     ("precision", "most", "seed"),
-    [
-        *((None, 4.0, seed) for seed in (1, 2, 3, 4, 6, 7, 8)),
-        pytest.param(None, 4.0, 5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 4.01")),
-        (None, 4.02, 5),  # which bounds that failure
-        (12.1, 3.9, 1),
-    ],
+    [*((None, 4.0, seed) for seed in range(1, 9)), (12.1, 3.9, 1)],
 )
 def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most, seed):
     assert copies_that_a_dead_keepers_mates_send(precision, seed) < most

@@ -7,10 +7,12 @@ import pytest
 from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
+from skerry.formats.align import GIVEN_UP
 from skerry.formats.chunks import CHUNKS_PREFIX
-from skerry.merge.align.log import LOGS_PREFIX
-from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES
-from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.align.holding import REBOOT_S
+from skerry.merge.align.turns.log import LOGS_PREFIX
+from skerry.merge.align.turns.steering import ORDERED, SHORT_OF_BYTES
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to, status
 from tests.simulator.turns import (
@@ -279,18 +281,27 @@ def test_a_member_with_an_empty_disk_finds_its_way_back_into_the_turn():
         assert has_all_passes(fleet)
 
 
-@pytest.mark.parametrize("when", ["in a hand-over", "in a turn", "while the cell is dark"])
-def test_an_order_closes_aligning_with_the_last_model(when):
+@pytest.mark.parametrize(
+    ("when", "gives_up"),
+    [
+        ("in a hand-over", False),
+        ("in a turn", False),
+        ("while the cell is dark", False),
+        ("while the cell is dark", True),
+    ],
+)
+def test_an_order_closes_aligning_with_the_last_model(when, gives_up):
     with in_turns() as (fleet, trouble):
         members, turn_passes = run_to_turn(fleet, 1), fleet.plan.align.sums.turn_passes
         run_to_pass(fleet, 0 if when == "in a hand-over" else 3, members[0])
         for site in members if when == "while the cell is dark" else ():
             trouble.crash(site, power_loss=True)
         began_s = fleet.now_s
-        give_order(fleet, 0, fleet.plan.cutoff_s, quick=True)
+        give_order(fleet, 0, fleet.plan.cutoff_s, quick=True, gives_up=gives_up)
         assert sealed(fleet).passes - turn_passes in ((3, 4, 5) if when == "in a turn" else (0,))
-        assert fleet.finals[0].manifest.cut_short == ORDERED
+        assert fleet.finals[0].manifest.cut_short == (GIVEN_UP if gives_up else ORDERED)
         patiences = 10 if when == "while the cell is dark" else 1
+        began_s += REBOOT_S * (when == "while the cell is dark" and not gives_up)  # it may come back with its passes
         assert fleet.events("aligned")[0].time_s - began_s < patiences * fleet.plan.link.patience_s
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.visits.closing import Writer
+from skerry.merge.align.visits.closing import Writer
 from skerry.planning.planner import plan_for
 from tests.planning.test_uneven import with_sites
 from tests.simulator.telling import contributors, story

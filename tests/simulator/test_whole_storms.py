@@ -14,8 +14,8 @@ from simulator.fleet import simulate
 from simulator.plans import Setting, planned_passes
 from simulator.transport import SimulatedTransport
 from skerry.budget.meter import Purpose
-from skerry.merge.visits import caller
-from skerry.merge.visits.gauge import Gauge
+from skerry.merge.align.visits import caller
+from skerry.merge.align.visits.gauge import Gauge
 from tests.simulator.telling import DAY_S, SEATINGS, run_to, seat
 
 SITES, LAPS = 24, 12
@@ -50,6 +50,17 @@ def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_when_time_is_short(m
         owners = {event.site for event in fleet.events("visit_owned") if event.fields["number"] > 3}
     assert not owners & slow and {site for site, visits in judged.items() if visits > 1} == slow
     assert is_standing or owners == set(range(SITES)) - slow
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baton goes to the first member that answers")
+def test_a_slow_link_calls_no_visit_since_its_rosters_would_come_late(monkeypatch):
+    monkeypatch.setattr(SimulatedTransport, "is_slow", lambda *_: False)
+    with simulate(planned(room=10), 0, parts=4) as fleet:
+        for site in (slow := {cell[n + k] for n, cell in enumerate(fleet.plan.cells) for k in (0, 3)}):
+            Trouble(fleet).slow_down(site, 0.1)
+        run_visits(fleet)
+        callers = [event.site for event in fleet.events("visit_calling") if event.fields["number"] > 6]
+    assert len(callers) > 2 * LAPS and not slow & {*callers}
 
 
 @SEATINGS
@@ -152,3 +163,31 @@ def test_owners_that_pause_again_and_again_cost_time_and_no_passes():
             return fleet.events("visits_over")[0].fields["passes"]
 
     assert passes(5) >= 0.9 * passes(0)
+
+
+def wait_for_a_dead_site_s(planned_s, dead_for_s):
+    """How long after the cutoff the contributors are settled, while the other members keep leaving."""
+    plan = planned(room=10, sites=32, cell_size=16)
+    plan = replace(plan, align=replace(plan.align, visits=replace(plan.align.visits, absence_s=planned_s)))
+    with simulate(plan, 0, parts=4) as fleet:
+        trouble, (dead, *others) = Trouble(fleet), plan.cells[0]
+
+        def leave(site):
+            fleet.timeline.after(40, trouble.go_offline(site))
+
+        for turn in range(-10, 150):  # so that no member is there for a whole wait
+            fleet.timeline.at(fleet.cutoff_s + 10 * turn, leave, others[turn % len(others)])
+        fleet.timeline.at(fleet.cutoff_s - dead_for_s, trouble.die, dead)
+        assert fleet.run_until(lambda: fleet.events("manifest"), DAY_S)
+        waited_s = fleet.now_s - fleet.cutoff_s
+        assert fleet.events("manifest")[0].fields["contributors"] == len(plan.sites) - 1
+    return waited_s
+
+
+def test_members_that_keep_leaving_wait_for_a_dead_site_once_and_not_twice():
+    assert 400 < wait_for_a_dead_site_s(planned_s=400.0, dead_for_s=60) < 800
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site's silence counts only from the cutoff")
+def test_the_average_does_not_wait_long_for_a_site_that_died_long_before_the_cutoff():
+    assert wait_for_a_dead_site_s(planned_s=400.0, dead_for_s=900) < 400

@@ -2,7 +2,7 @@
 
 from simulator.plans import HOUR_S
 from skerry.fleet.cells import Topology
-from skerry.merge.align.tree import Tree
+from skerry.merge.align.turns.tree import Tree
 from tests.simulator.telling import DAY_S, contributors, story
 
 PASSES = 32
@@ -14,7 +14,7 @@ def aligning(sites=12, **setting):
 
 def leave_no_spare_time(monkeypatch):
     """So the passes go on at once without a heavy site."""
-    monkeypatch.setattr("skerry.merge.holding.Holding.left_s", lambda _: 0)
+    monkeypatch.setattr("skerry.merge.align.holding.Holding.left_s", lambda _: 0)
 
 
 def align_of(fleet, site):

@@ -158,7 +158,7 @@ def test_no_retired_key_is_forgotten_for_a_read_error(spell, tmp_path):
     spell.last(200)
     assert with_earlier_retirements(identity, [path]).generations == {"east": 2}
     spell.last(400)
-    plan = SimpleNamespace(sites=[], version=99)
+    plan = SimpleNamespace(everyone=[], version=99)
     assert Generations(plan, identity, path, print, print).least("east") == 2
 
 

@@ -3,7 +3,7 @@
 Run it with that release's skerry installed: `python tests/stored/make.py tests/stored/RELEASE.tar.xz`.
 The archive holds one small run of five sites, copied at these moments:
 
-    training/   stopped halfway through training; one site was killed, and the others got SIGTERM
+    training/   stopped in training; one site was killed, and the others got SIGTERM
     merge/      killed with three contributions decided, one frozen, and the fifth site away since before the cutoff
     aligning/   killed after some passes (not in 0.2.1)
     finished/   after the end, with the fetched folder in result/
@@ -96,7 +96,7 @@ def keep(moment):
 
 def begin():
     nodes = start(*SITES)
-    wait_for(lambda status: status["trainer"]["steps"] > 500, SITES)
+    wait_for(lambda status: status["trainer"]["steps"] > 750, SITES)  # with much less, the fifth would be excluded
     stop(nodes[:1], kill=True)
     stop(nodes[1:], kill=False)
     keep("training")

@@ -3,7 +3,7 @@
 import asyncio
 
 from skerry.formats.align_messages import Baton, Handover, Total
-from skerry.merge.align.log import Log
+from skerry.merge.align.turns.log import Log
 
 
 def test_copied_rounds_have_the_lineage_that_release_0_5_0_gave_them():

@@ -28,7 +28,7 @@ from tests.ops.projects import skerry, skerry_json
 from tests.stored.make import SITES, SITES_OF_TWO_CELLS
 from tests.trainer.sites import FORKS, RealSite, free_ports
 
-RELEASES = ["0.2.1", *(f"0.{minor}.0" for minor in range(3, 14))]
+RELEASES = ["0.2.1", *(f"0.{minor}.0" for minor in range(3, 15))]
 
 
 def since(release):

@@ -5,8 +5,8 @@ from click.testing import CliRunner
 
 from skerry.cli.main import main
 from skerry.data.batches import as_data
-from skerry.rehearsal.muon import Muon
-from skerry.rehearsal.pooled import Pool
+from skerry.lab.rehearsal.muon import Muon
+from skerry.lab.rehearsal.pooled import Pool
 from skerry.tasks.contract import Contract
 from skerry.tasks.objective import Objective
 from tests.fleets import write_fleet

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 from click.testing import CliRunner
-from msgspec import UNSET
+from msgspec import UNSET, structs
 from msgspec.structs import replace
 from safetensors.torch import save_file
 
@@ -14,8 +14,7 @@ import skerry
 from skerry.cli import plan
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
-from skerry.formats.class_shares import FleetMix
-from skerry.formats.lineage import Form, Inheritance, Taught
+from skerry.formats.lineage import Form, Inheritance
 from skerry.tasks.conversion import is_scaled
 from skerry.tasks.data_check import loss_note
 from skerry.tasks.fit import check_fit
@@ -25,6 +24,7 @@ from skerry.trainer import jobs
 from skerry.trainer.initial import build_model, site_task
 from tests.contracts import printed_line, stating
 from tests.fleets import write_fleet
+from tests.tasks.test_ranges import manifest_with
 from tests.tasks.test_valid_pytorch import HEAD, SITE, TWO_INPUTS, task_with, trained
 from tests.trainer.lone_site import LoneSite
 
@@ -257,7 +257,7 @@ def test_the_default_loss_leaves_out_missing_targets():
 )
 def test_a_task_that_would_not_go_on_from_its_parents_classes_is_refused(tmp_path, monkeypatch, text, message):
     form, card = Form(outputs=("ok", "ice")), SimpleNamespace(classes=["ok", "ice"])
-    manifest = SimpleNamespace(run="may", scales={}, form=form, taught=Taught(), scorecard=card, class_mix=FleetMix())
+    manifest = structs.replace(manifest_with({}), form=form, scorecard=card)
     monkeypatch.setattr("skerry.tasks.lineage.parent.read_manifest", lambda _: manifest)
     save_file(torch.nn.Linear(4, 2).state_dict(), parent := tmp_path / "parent.safetensors")
     with pytest.raises(BadInput, match=message):

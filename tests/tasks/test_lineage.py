@@ -12,6 +12,7 @@ import skerry
 from skerry.errors import BadInput
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Manifest
+from skerry.tasks.checks.readings import site_refusal
 from skerry.tasks.conversion import convert, scalers_of
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import (
@@ -24,6 +25,7 @@ from skerry.tasks.model import (
     state_of,
     unconverted_model,
 )
+from skerry.tasks.ranges.measuring import sampled
 from skerry.tasks.tracing.probe import difference
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
@@ -135,12 +137,45 @@ def test_names_place_a_new_sensor_and_a_longer_window_where_no_rows_can_be_read(
     assert months.is_alike(march, months.task(**april, source="elsewhere"), read=months.task(**april))
 
 
+@pytest.mark.parametrize("kind", [*MODELS, "a target"])
+def test_a_new_sensor_trains_with_the_printed_line_where_no_rows_can_be_read(months, kind):
+    if kind in MODELS:
+        march, grown, columns = months.task(lambda: MODELS[kind](3)), lambda: MODELS[kind](4), {"features": MIDDLE}
+    else:
+        march, grown, columns = (
+            months.task(lambda: flat(3)),
+            lambda: flat(3, outputs=2),
+            {"targets": ("Oil", "Bearing")},
+        )
+    readable = months.task(grown, **columns)
+    batches = sampled(rows := readable.site_data(SITE))
+    objective = readable.objective(readable.build_model(), rows)
+    child = months.run(march, months.task(grown, **columns, source="elsewhere")).child
+    if refusal := site_refusal(child, objective, batches, "north"):
+        line = str(refusal).partition("End build_model with: return ")[2]
+        april = months.task(lambda: eval(line, {"skerry": skerry, "model": grown()}), **columns, source="elsewhere")
+        assert months.is_alike(march, april, read=readable)
+        child = months.run(march, april).child
+    assert not site_refusal(child, objective, batches, "north")
+    assert refusal or kind == "normalised"
+
+
 @pytest.mark.parametrize("features", [LAST, MIDDLE])
 def test_so_is_one_in_rows_that_have_no_names(months, features):
     """Nothing tells these two apart."""
     march, april = (months.task(lambda x=x: flat(len(x)), x, change=torch.clone) for x in (OLD, features))
     with pytest.raises(BadInput, match="only names can show"):
         months.run(march, april)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it reads like a month of other weather")
+
+
+@pytest.mark.parametrize("factor", [3.6, pytest.param(1.944, marks=UNSEEN)], ids=["km an hour", "knots"])
+def test_a_sensor_whose_unit_has_changed_is_refused(months, factor):
+    march = months.task(lambda: flat(3), change=torch.clone)
+    with pytest.raises(BadInput, match="the parent would misread it"):
+        months.run(march, months.task(lambda: flat(3), change=lambda x: x * torch.tensor([factor, 1, 1])))
 
 
 def test_hidden_units_may_be_added_although_the_rows_have_no_names(months):

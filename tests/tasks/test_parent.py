@@ -5,13 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+from msgspec.structs import asdict
 from safetensors.torch import save_file
 from torch import nn
 
 from skerry.data.batches import Rows
 from skerry.errors import BadInput
-from skerry.formats.class_shares import FleetMix
-from skerry.formats.lineage import Form, Names, Taught
+from skerry.formats.lineage import Form, Names
+from skerry.formats.manifest import Manifest
 from skerry.tasks.checks.readings import site_refusal
 from skerry.tasks.conversion import is_scaled
 from skerry.tasks.lineage import parent
@@ -19,6 +20,7 @@ from skerry.tasks.loading import Task
 from skerry.tasks.model import _described, initial_model, layout_of, parent_of, restore, state_of
 from skerry.tasks.ranges.measuring import sampled
 from skerry.tensors.scales import fold
+from tests.tasks.test_ranges import manifest_with
 from tests.tasks.test_scaling import planned, rows, train, worst_r2
 
 
@@ -51,9 +53,7 @@ def trained(tmp_path_factory):
     scales = fold(layout_of(model), state_of(model))[1]
     restore(model)
     save_file(model.state_dict(), path)
-    manifest = SimpleNamespace(
-        run="may", scales=scales, form=Form(), taught=Taught(), scorecard=None, class_mix=FleetMix()
-    )
+    manifest = manifest_with(scales)
     return SimpleNamespace(model=model, path=path, scales=scales, manifest=manifest)
 
 
@@ -62,8 +62,8 @@ def trained(tmp_path_factory):
 )
 def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatch, has_manifest, sensors, targets):
     if has_manifest:  # and then only new columns need rows
-        named = vars(trained.manifest) | {"form": Form(Names(tuple("abcd")))}
-        monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(**named))
+        named = asdict(trained.manifest) | {"form": Form(Names(tuple("abcd")))}
+        monkeypatch.setattr(parent, "read_manifest", lambda _: Manifest(**named))
     (task := task_of(sensors, targets, has_rows=not has_manifest or sensors > 4)).names = [Names((*"abcde"[:sensors],))]
     model = initial_model(task, 0, trained.path)
     x, y = flat_rows(500, 999, sensors, targets)
@@ -129,8 +129,8 @@ def test_a_layer_that_was_frozen_for_a_month_still_reads_as_it_did(trained, monk
     monkeypatch.setattr(parent, "read_manifest", lambda _: trained.manifest if has_manifest else None)
     (frozen := task_of())._module.build_model = lambda: nn.Sequential(net()[0].requires_grad_(False), *net()[1:])
     layout = _described(frozen, initial_model(frozen, 0, trained.path), trained.path)[0]
-    june = vars(trained.manifest) | {"form": layout.form, "scales": {x.name: x.given for x in layout.scalings}}
-    monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(**june))
+    june = asdict(trained.manifest) | {"form": layout.form, "scales": {x.name: x.given for x in layout.scalings}}
+    monkeypatch.setattr(parent, "read_manifest", lambda _: Manifest(**june))
     model, data = initial_model(task_of(has_rows=not has_manifest), 0, trained.path), Rows(*flat_rows(2000, 0))
     assert is_scaled(model) and worst_r2(model(data.features), trained.model(data.features).detach()) > 0.99
 

@@ -218,6 +218,20 @@ def test_far_values_are_refused_and_cost_the_other_rows_nothing_with_the_printed
     assert worst_r2(shipped(*planned(**mended(**hooks)), data=spiked)) > 0.97
 
 
+@pytest.mark.xfail(strict=True, reason="the printed ranges clamp both")
+def test_two_faults_that_differ_only_in_far_values_are_told_apart_with_the_printed_line():
+    def faults(seed):
+        x, y = rows(seed)[0][:, 0], (torch.arange(2000) % 100 + 1) * (torch.arange(2000) % 100 < 2)
+        x[:, 0] += torch.tensor([0, 400, 1200])[y]
+        return x, y
+
+    hooks = {"site_data": lambda site: faults(site.index)}
+    hooks = mended(**hooks, build_model=lambda: nn.Sequential(L(3, 32), nn.ReLU(), L(32, 3)))
+    x, y = faults(99)
+    is_right = shipped(*planned(**hooks), data=faults)(x).argmax(1) == y
+    assert min(is_right[y == fault].float().mean() for fault in range(3)) > 0.9
+
+
 def test_a_plain_parent_that_meets_far_values_goes_on_with_the_printed_line(tmp_path):
     save_file((may := shipped(*planned())).state_dict(), path := tmp_path / "may.safetensors")
     task, june = planned(**mended(parent=path, site_data=lambda site: spiked(site.index)))

@@ -7,8 +7,8 @@ from torch.nn import functional as F
 
 from skerry.data.batches import Rows
 from skerry.formats.plan import TrainingPlan
-from skerry.learning.align.judging import Judging
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.judge.judging import Judging
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.conversion import in_spreads, scalers_of
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, state_of

@@ -74,3 +74,8 @@ def test_damaged_bytes_give_a_finite_sum_or_a_value_error(place, byte, length):
     except ValueError:
         return
     assert np.isfinite(total.rounded).all()
+
+
+def test_exact_numbers_that_only_some_addends_have_are_added_to_zeros():
+    parts = [Addend(1, np.array(exact, np.float32), noise(100)) for exact in ([1], [2, 5], [], [4, 7])]
+    assert decode(add([encode(each, 500) for each in parts], 500)).exact.tolist() == [7, 12]

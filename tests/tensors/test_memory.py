@@ -7,9 +7,9 @@ import pytest
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.whole import WholeSettings
+from skerry.merge.align.whole.blocks import cut
 from skerry.tensors import correction
 from skerry.tensors.codec import Codec
-from skerry.whole.blocks import cut
 
 LAYOUT = Layout((TensorSpec("weight", (2048, 2048), "float32"),))
 CODEC = Codec(LAYOUT, 3, 128)

@@ -14,7 +14,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet
 from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import PaceSettings, StepSettings, WholeSettings
-from skerry.merge.align.trainer_port import TrainerPort
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.merge.desk import ViewName
 from skerry.ops.provision import site_folder, write_bundles
 from skerry.planning.planner import make_plan

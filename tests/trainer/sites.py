@@ -5,6 +5,8 @@ forked from a process that has imported it. Elsewhere the clock all but stands s
 """
 
 import asyncio
+import fcntl
+import functools
 import multiprocessing
 import os
 import random
@@ -13,6 +15,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -38,6 +41,7 @@ PATIENCE_S = 300
 READY_S = 15  # for sites to start and meet, which takes a dozen syncs each. One that is late may take no step
 MOST_PASSES = 48
 TASK = Path(__file__).with_name("task.py")
+_UNTRIED_PORTS = iter(random.SystemRandom().sample(range(10000, 30000), 20000))
 
 FORKS = multiprocessing.get_context("forkserver")
 FORKS.set_forkserver_preload(["skerry.trainer.jobs", "skerry.daemon.supervisor", "torch._dynamo", "pytest", __name__])
@@ -87,15 +91,22 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, start_in_s, cell_size=3
 def free_ports(count):
     """From below the range that the kernel hands to outgoing connections, so that they stay free across a restart.
 
-    Nothing holds them meanwhile, so each of pytest's workers draws from a share of its own.
+    A port may lie unused for long, so none is handed out twice: this process keeps a lock on that byte of a file which
+    all tests on the machine share.
     """
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    share, ports = range(10000 + worker, 30000, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))), set()
+    ports = []
     while len(ports) < count:
+        port = next(_UNTRIED_PORTS)
         with socket.socket() as probe, suppress(OSError):
-            probe.bind(("", random.SystemRandom().choice(share)))
-            ports.add(probe.getsockname()[1])
-    return list(ports)
+            fcntl.lockf(_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
+            probe.bind(("", port))
+            ports.append(port)
+    return ports
+
+
+@functools.cache
+def _port_locks():
+    return os.open(Path(tempfile.gettempdir(), f"skerry-test-ports-{os.getuid()}"), os.O_CREAT | os.O_WRONLY, 0o600)
 
 
 def is_listening(port):

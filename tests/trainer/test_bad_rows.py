@@ -14,15 +14,16 @@ from skerry.data.sifting import Drawn
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.withheld import pool
-from skerry.learning.align.judging import Judging
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
-from skerry.learning.whole.task_source import TaskSource
+from skerry.merge.align.whole.steering import Steering
 from skerry.merge.seal.verdict import BREAKS
+from skerry.passes.judge.judging import Judging
+from skerry.passes.sketched.feeder import Feeder
+from skerry.passes.source.task_gradients import TaskGradients
+from skerry.passes.whole.task_source import TaskSource
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.trainer.stepper import Stepper
-from skerry.whole.steering import Steering
 from tests.merge.verdicts import judged, report
 from tests.trainer.test_judging import Stream, linear
 
@@ -104,9 +105,9 @@ def test_bad_rows_are_counted_and_the_others_judge(loss, form):
 @pytest.mark.parametrize("form", [lambda data: data, stream])
 def test_whole_passes_get_gradients_and_steer_although_every_batch_has_a_bad_row(loss, form):
     gradients = gradients_of(task_with(loss), form(rows(every=8)))
-    source = TaskSource(gradients, gradients._model, 0, None)
+    source = TaskSource(gradients, gradients.model, 0, None)
     assert source.begin_pass(Steering(), 64) and 40 < source.backward().rows < 64
-    assert gradients._model.weight.grad.isfinite().all()
+    assert gradients.model.weight.grad.isfinite().all()
     assert (steering := source.steering_loss()).rows and math.isfinite(steering.sum)
     assert source.fit(16)
 
@@ -123,14 +124,14 @@ def test_a_batch_that_fails_does_not_end_a_pass(is_whole):
     seen, errors, data = [], [], rows()
     data.features[:, 0] = torch.arange(4000) / 1000
     gradients = gradients_of(task_with(loss), stream(data))
-    source, aligner = TaskSource(gradients, gradients._model, 0, None), MagicMock(wanted_rows=64, round=0)
+    source, aligner = TaskSource(gradients, gradients.model, 0, None), MagicMock(wanted_rows=64, round=0)
     assert gradients.objective  # whose checks call the loss
-    seen, gradients.on_error = [], errors.append
+    seen, gradients.on_error, feeder = [], errors.append, Feeder(gradients)
     for _ in range(10):
         if is_whole:
             assert source.begin_pass(Steering(), 64) and source.backward().rows == 64
         else:
-            gradients.add_to(aligner)
+            feeder.add_to(aligner)
     assert len(seen[2]) == 64 and len(errors) == 1
     assert len(set().union(*seen)) == 11 * 64  # so no batch came twice
     assert [call.args[0] for call in aligner.add_gradient.call_args_list] == [64] * 10 * (not is_whole)
@@ -140,7 +141,7 @@ def test_a_batch_that_fails_does_not_end_a_pass(is_whole):
 def test_a_row_with_a_gap_does_not_end_the_balancing_of_classes(part, gap):
     getattr(data := rows(), part)[::100] = gap
     gradients = gradients_of(task_with(None), as_data((data.features, data.labels), "rows"))
-    source = TaskSource(gradients, gradients._model, 0, Metric.named("balanced_accuracy"))
+    source = TaskSource(gradients, gradients.model, 0, Metric.named("balanced_accuracy"))
     assert 0.98 < sum(source.classes.values()) / len(gradients.training_rows) < 1
     source.begin_pass(Steering(classes=(1000, 1000, 1)), 64)
     assert (source._chances > 0).sum() == sum(source.classes.values())
@@ -182,7 +183,7 @@ def test_a_site_says_that_it_could_not_read_its_withheld_rows():
     gradients = gradients_of(task_with(None), as_data(readings := Readings(rows()), "rows"))
     assert gradients.objective.kind
     readings.is_away, training = True, TrainingPlan(1, 32, 1.0)
-    judging = Judging(SiteInfo(0, 4, "a", "", 0), 4000, training, gradients._model, {"average": state_of(WEAK)})
+    judging = Judging(SiteInfo(0, 4, "a", "", 0), 4000, training, gradients.model, {"average": state_of(WEAK)})
     assert judging.by_task(gradients).unread == (0,)
 
 

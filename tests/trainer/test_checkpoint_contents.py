@@ -64,6 +64,17 @@ def rows(x, y):
     x[:2, 2] = 999999  # more would need stated ranges
     return x, y
 """,
+    "many wild readings in stated ranges": """
+import skerry
+plain = build_model
+
+def build_model():
+    return skerry.Standardized(plain(), features=[(-4, 4)] * 4)
+
+def rows(x, y):
+    x[::40, 2] = 999999
+    return x, y
+""",
     "shuffled stream": """
 class rows(torch.utils.data.IterableDataset):
     def __init__(self, x, y):

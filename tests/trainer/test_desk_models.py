@@ -9,13 +9,13 @@ from torch.utils.data import DataLoader, TensorDataset
 
 import skerry
 from skerry.daemon.desk import READING
-from skerry.learning.whole import choosing, task_source
+from skerry.merge.align.whole.parts import unwrapped
+from skerry.merge.align.whole.steering import Reading
+from skerry.passes.whole import choosing, task_source
 from skerry.tasks.model import restore
 from skerry.trainer.initial import site_task
 from skerry.trainer.jobs import train
 from skerry.trainer.scoring import site_info, withholding_of
-from skerry.whole.parts import unwrapped
-from skerry.whole.steering import Reading
 from tests.trainer import task
 from tests.trainer.desks import Course, Office, by_task, write_sites
 from tests.trainer.sites import TASK

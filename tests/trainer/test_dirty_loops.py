@@ -112,8 +112,12 @@ def test_a_task_stops_before_its_first_step_or_leaves_those_rows_out(tmp_path, m
         assert (site.bundle.state_dir / "joined").exists()  # so its node stays, and tries again
 
 
+PULLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clamped spikes still pull the fit")
+
+
+@pytest.mark.parametrize("steps", [pytest.param(650, marks=PULLED), 799])  # the rate ends with the second
 def test_a_site_with_huge_spikes_that_plan_has_not_seen_is_refused_and_learns_with_the_printed_line(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, steps
 ):
     models, build = [], jobs.build_model
     monkeypatch.setattr(jobs, "build_model", lambda *arguments: models.append(build(*arguments)) or models[0])
@@ -129,6 +133,6 @@ def test_a_site_with_huge_spikes_that_plan_has_not_seen_is_refused_and_learns_wi
     (second := tmp_path / "second").mkdir()
     models.clear()
     site = LoneSite(second, monkeypatch, task, steps=800, align=False)
-    site.stop_at = 799  # as the rate ends
+    site.stop_at = steps
     assert jobs.run_job("train", site.bundle) is None
     assert unexplained(models[0], *(each[1::2] for each in rows(tmp_path))) < 0.02

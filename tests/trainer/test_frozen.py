@@ -5,9 +5,9 @@ import torch
 
 import skerry
 from skerry.formats.whole import WholeSettings
-from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.resting import RestingInPasses
-from skerry.learning.whole.replica import Replica
+from skerry.passes.sketched.batchnorm import NormSurvey
+from skerry.passes.whole.replica import Replica
 from skerry.tasks.conversion import convert
 from skerry.tasks.model import layout_of, state_of
 from skerry.trainer.aligning.follower import Follower

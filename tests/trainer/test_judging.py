@@ -20,9 +20,10 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
-from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.influence.pass_record import PassRecord
-from skerry.learning.whole.task_source import task_fit
+from skerry.merge.align.contradiction import contradicting
+from skerry.passes.judge.pass_record import PassRecord
+from skerry.passes.source.task_gradients import TaskGradients
+from skerry.passes.whole.task_source import task_fit
 from skerry.tasks.contract import PLAIN, Contract, Other, Quantities
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
@@ -31,7 +32,6 @@ from skerry.trainer.aligning import judging
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
-from skerry.whole.contradiction import contradicting
 from tests.merge import verdicts
 from tests.merge.verdicts import NAMES, Standing, improves, report, verdict
 from tests.validation.logs import cut_of, withholding
@@ -66,6 +66,7 @@ def judge(monkeypatch):
             (task := copy.copy(task)).kind = contract.predicts and contract.predicts.kind
             gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
             bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="", settings=Mock(stuck=None))
+            bundle.place = index, len(sites)
             sums = judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final))
             found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(sums), type=Withheld))
         return found
@@ -406,7 +407,7 @@ def test_the_parent_is_compared_only_at_the_sites_that_can_score_it(judge):
 
 
 def test_rows_with_copies_in_training_do_not_judge_but_held_out_ones_do(judge, monkeypatch):
-    monkeypatch.setattr("skerry.learning.align.task_gradients.Withholding", partial(Withholding, checks_copies=True))
+    monkeypatch.setattr("skerry.passes.source.task_gradients.Withholding", partial(Withholding, checks_copies=True))
     sites = [Rows(rows.features.repeat(3, 1), torch.cat([rows.labels] * 3)) for rows in map(climate, range(4))]
     assert not pool(judge(sites, linear([[8]]), linear([[10]]))).final
     assert improves(pool(judge(sites, linear([[8]]), linear([[10]]), site_heldout=lambda site: climate(site.index))))

@@ -7,7 +7,7 @@ import pytest
 import torch
 
 import skerry
-from skerry.learning.align.modes import set_modes
+from skerry.passes.source.modes import set_modes
 from skerry.tasks.conversion import convert
 from skerry.tasks.model import layout_of
 from skerry.tasks.tracing.layout import traced

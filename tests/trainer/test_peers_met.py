@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.events import unheard
+from skerry.formats.lineage import Form
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.formats.traces import Meeting
-from skerry.merge.decide import UNREACHABLE
+from skerry.merge.average.decide import UNREACHABLE
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
@@ -86,3 +87,15 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert weights(absent={plan.sites[1].name: 3, "left out": 2}) == {0: 9, 1: 3, 2: 7}
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.inherited()) == {}
+
+
+def test_a_parent_too_old_to_list_who_gossiped_counts_every_site_that_may_have(tmp_path, monkeypatch):
+    """Site 1 was unreachable, a salvage went without site 2, and site 3 had nothing to teach."""
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    plan, path = bundle.plan, tmp_path / "parent.safetensors"
+    excluded = Excluded(plan.sites[1].name, UNREACHABLE), Excluded(plan.sites[3].name, "it has too few rows")
+    contributors = (Contributor(plan.sites[0].name, 8, 1, "", ()),)
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=contributors, excluded=excluded, form=Form())
+    write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
+    monkeypatch.setattr(type(bundle), "readable_parent", lambda _: path)
+    assert asyncio.run(FolderLearner(bundle, None, unheard).inherited()) == {0: 8, 1: 8, 2: 8}

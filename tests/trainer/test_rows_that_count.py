@@ -12,10 +12,10 @@ from skerry.daemon.rounded_model import round_checkpoint
 from skerry.data.batches import Rows
 from skerry.data.sifting import Drawn, numbered
 from skerry.errors import BadInput
-from skerry.learning.align.judged_rows import JudgedRows
-from skerry.learning.influence.fit import fit_of
 from skerry.net.transport import Refusal
 from skerry.ops.fetch import planned_weights
+from skerry.passes.judge.judged_rows import JudgedRows
+from skerry.passes.source.fit import fit_of
 from skerry.tasks.contract import Contract, Quantities
 from skerry.tasks.counting import hiding_rows
 from skerry.tasks.fit import check_fit

@@ -1,8 +1,8 @@
 from types import SimpleNamespace
 
-from skerry.learning.influence.pass_record import PassRecord
+from skerry.merge.align.contradiction import Finding
+from skerry.passes.judge.pass_record import PassRecord
 from skerry.trainer.stored_record import read_record, write_record
-from skerry.whole.contradiction import Finding
 
 
 def test_the_record_outlives_a_restart_and_counts_in_no_other_run(tmp_path):

@@ -14,7 +14,7 @@ import torch
 
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Excluded
-from skerry.merge.fitness import UNTRAINED
+from skerry.merge.average.fitness import UNTRAINED
 from skerry.ops.finish import order_finish
 from skerry.tensors.files import read_state
 from tests.trainer import own_loop, task

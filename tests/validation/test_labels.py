@@ -6,7 +6,7 @@ import torch
 from torch.utils.data import Subset
 
 from skerry.data.batches import as_data
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.loading import SiteInfo
 from skerry.validation.labels import stated_labels
 from tests.contracts import stating

@@ -8,6 +8,7 @@ import torch
 from torch.utils.data import ConcatDataset, Dataset, TensorDataset
 
 from skerry.storage.records import Record
+from skerry.validation.marks import stride_of
 from skerry.validation.split import MOVED, UNKNOWN
 from tests.validation.logs import as_file, cut_of, lines_of, log_of, states_of, trained, withholding
 
@@ -223,3 +224,11 @@ def test_rows_of_many_lengths_are_known_again_whichever_comes_first(tmp_path):
         _, judging, training = site.start(range(first, 3000))
         assert judging and not judging & trained and not site.parent_has_seen
         trained |= training
+
+
+def test_a_month_of_new_rows_is_unseen_although_the_last_row_before_was_marked(site):
+    """No row follows that one, so it rises and falls as any last row does."""
+    site.start(range(1 + 62 * stride_of(993)))
+    site.next_run()
+    site.start(range(2000, 3000))
+    assert not (site.doubt or site.parent_has_seen)

@@ -54,6 +54,7 @@ def test_an_average_that_sites_with_far_less_training_drag_down_fails_without_pa
         corrections=(Correction("", 1, 1, None, None),) * has_passes,
     )
     assert [(each.status, "of east had" in each.detail) for each in flaw_checks(manifest)] == [("failed", True)] * fails
+    assert not flaw_checks(replace(manifest, keeps_parent=True))
 
 
 def test_one_task_is_not_vouched_for_if_unlisted_loops_differ():

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from skerry.daemon.snapshot import withheld_scores
 from skerry.data.batches import Rows
+from skerry.formats.class_shares import FleetMix
 from skerry.formats.lineage import Form, Taught
+from skerry.formats.manifest import Correction, Excluded, Manifest
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import BREACH, TALLY, Metric
@@ -95,6 +97,29 @@ def test_a_known_class_that_could_not_be_checked_fails(judge, form, taught, fail
     found = judge([faults(seed, [0.98, 0.02, 0]) for seed in range(2)], KNOWS_ALL, KNOWS_ALL, parent=KNOWS_ALL)
     check = checks_of(found, form=form, taught=taught).get("classes")
     assert bool(check and check.status == "failed" and "retired=[2]" in check.detail) == fails
+
+
+@pytest.mark.parametrize(("shares", "fails"), [((0.9, 0.1), True), ((0.9, 0.05, 0.05), False)])
+def test_a_refresh_fails_if_only_excluded_sites_had_a_class_that_was_to_count_alike(judge, shares, fails):  # noqa: F811
+    found = judge([faults(seed, [0.6, 0.2, 0.2]) for seed in range(2)], KNOWS_ALL, KNOWS_ALL)
+    names, late = dict.fromkeys(("run", "plan", "initial_digest", "model_digest"), ""), (Excluded("east", "late"),)
+    manifest = Manifest(**names, parent=None, bits=0.0, contributors=(), excluded=late, class_mix=FleetMix(shares))
+    card = scorecard(pool(found), TrainingPlan(0, 32, 1.0), NAMES)
+    checks = use_checks(manifest, None, None, Metric.named("balanced_accuracy"), trusted=True, card=card)
+    assert any(each.status == "failed" and "have class 2," in each.detail for each in checks) == fails
+
+
+@pytest.mark.parametrize(("recall", "fails"), [(90.0, False), (40.0, True)])
+def test_a_late_sites_own_class_fails_only_if_its_passes_have_not_taught_it(recall, fails):
+    names, late = dict.fromkeys(("run", "plan", "initial_digest", "model_digest"), ""), (Excluded("east", "late"),)
+    passes = {"corrections": (Correction("", 100, 100, None, None, ("east",)),), "class_mix": FleetMix((0.9, 0.1))}
+    manifest = Manifest(**names, **passes, parent=None, bits=0.0, contributors=(), excluded=late)
+    lines = tuple(Line(str(number), 100, each, None, None) for number, each in enumerate([95.0, 85.0, recall]))
+    card = Scorecard(
+        site_metric=ACCURACY, classes=lines, sites=(), unjudged=Unjudged(), sites_beside_parent=0, sites_behind_parent=0
+    )
+    checks = use_checks(manifest, None, None, Metric.named("balanced_accuracy"), trusted=True, card=card)
+    assert any(each.status == "failed" and "have class 2," in each.detail for each in checks) == fails
 
 
 def test_one_sites_gain_does_not_hide_a_loss_at_all_others(judge):  # noqa: F811

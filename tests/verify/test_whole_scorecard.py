@@ -15,8 +15,8 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, Scorecard, Suspect
 from skerry.formats.setbacks import setbacks
-from skerry.learning.align.judging import OWN_PARTS, Judging
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.judge.judging import OWN_PARTS, Judging
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.contract import PLAIN, Classes, Contract
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of

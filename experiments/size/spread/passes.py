@@ -1,12 +1,11 @@
 """The learning simulator's whole passes, spread over machines. See journal/size.md.
 
-    torchrun OPTIONS -m experiments.size.spread.passes "task=large_gearbox sites=600 budget=5 threads=2 cache=FOLDER"
+    python -m experiments.size.spread.passes "task=large_gearbox sites=600 budget=5 threads=8 cache=FOLDER" RANK HOST...
 
-Every rank follows the same course, and has some of each cell's members and some of the blocks. Ranks beyond a cell's
-size are spares. It takes classifiers with one input, no dropout and no BatchNorm, from their initial weights. The last
-score is that of the rounded result, which the seal would be offered. The first rank saves the run in the cache, from
-which any number of ranks can go on. If END is set to a Unix time, the run makes only the passes that fit until then, as
-a fleet does that is short of time.
+The first host follows the course, and two more are needed for each member of a cell. It takes classifiers with one
+input, no dropout and no BatchNorm, from their initial weights. The last score is that of the rounded result, which the
+seal would be offered. The first two hosts save the run in the cache, and the same command goes on from there.
+`limits.json` in the cache may change `fleet.LIMITS` at any time.
 """
 
 import copy
@@ -15,148 +14,122 @@ import pickle
 import random
 import sys
 import time
-from collections import deque
 from functools import partial
-from types import SimpleNamespace
+from pathlib import Path
+from statistics import fmean
 
-from experiments.size.spread.ranks import Ranks
-from experiments.size.spread.threads import Threaded, pool_of
-from experiments.size.spread.worker import SpreadWorker
-from skerry.data.batches import row_count
-from skerry.formats.manifest import Record
-from skerry.learning.influence.pass_record import PassRecord
-from skerry.learning.simulate.members import deaths_of
-from skerry.learning.simulate.outage import Outage
-from skerry.learning.simulate.site import classes_of
-from skerry.learning.simulate.sweep import grid, trial_of, use_one_core
-from skerry.learning.simulate.trial import set_up
-from skerry.learning.simulate.whole import worker
-from skerry.learning.simulate.whole.ledger import Ledger
-from skerry.learning.simulate.whole.passes import _SAVED, _Run
-from skerry.learning.statistics.balance import pooled_mix
-from skerry.merge.visits import course as rules
+import torch
+from msgspec.structs import replace
+
+from experiments.size.spread import quick
+from experiments.size.spread.fleet import SpreadFleet
+from experiments.size.spread.sites import SharedReplica
+from experiments.size.spread.threads import pool_of, product
+from experiments.size.spread.worker import Machine, guarded
+from skerry.formats.visits import cell_of
+from skerry.lab.simulate.members import deaths_of
+from skerry.lab.simulate.outage import Outage
+from skerry.lab.simulate.sweep import grid, trial_of, use_one_core
+from skerry.lab.simulate.trial import set_up
+from skerry.lab.simulate.whole.ledger import Ledger
+from skerry.lab.simulate.whole.passes import _SAVED, _Run
+from skerry.merge.align.visits import course as rules
+from skerry.merge.align.visits import shifts
+from skerry.merge.align.whole.states import State
+from skerry.passes.judge.pass_record import PassRecord
 from skerry.storage.files import write_atomically
 from skerry.tasks.loading import FleetInfo
-from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
+from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.scoring import score
 from skerry.tensors.correction import apply, encode
 
-TRACES, TIMED_PASSES, FIRST_PASSES = 10, (2, 5, 10, 20, 30, 50, 75), 30
-
-
-class SpreadFleet:
-    """Stands in for the simulator's `Fleet`."""
-
-    def __init__(self, setup, ranks):
-        self.setup, self.workers, self._ranks = setup, ranks.count, ranks
-
-    def scatter(self, function, arguments):
-        own = arguments[self._ranks.own]
-        if function is worker.start:
-            self.worker = SpreadWorker(self._ranks, self.setup, own[0])
-            self.rows = {site: member._source._gradients.data for site, member in self.worker._members.items()}
-            objective = partial(self.setup.task.objective, self.setup.initial)
-            own = {site: objective(data).class_counts(data) for site, data in self.rows.items()}
-            counts = {site: each for part in self._ranks.shared(own) for site, each in part.items()}
-            counted = SimpleNamespace(kind="classes", class_counts=counts.get)  # so that no rank draws all rows
-            vars(self.setup)["_fleet_mix"] = pooled_mix(sorted(counts), counted)
-            return []
-        result = getattr(self.worker, own[0].__name__)(*own[1:])
-        with self.worker._timed("wait for " + own[0].__name__):
-            results, late = zip(*self._ranks.shared((result, self.worker.late)), strict=True)
-        self.worker.late, self.late = {}, getattr(self, "late", {}) | {k: v for each in late for k, v in each.items()}
-        return results
-
-    def each_shard(self, function, call):
-        return self.scatter(function, [call] * self.workers)
+PORT, REPORTED, SAVED = 9100, 10, 25  # the last two are in passes
 
 
 class SpreadRun(_Run):
-    def __init__(self, setup, ranks, base):
-        fleet, self._ranks = SpreadFleet(setup, ranks), ranks
+    def __init__(self, fleet):
+        setup = fleet.setup
         ledger = Ledger(setup.costs, setup.align.allowance_bytes - setup.visits.closing_bytes)
-        super().__init__(fleet, base, ledger, deaths_of(setup.trial, random.Random(setup.trial.seed)), None)
-        rows = vars(fleet).pop("rows")
-        own = [Record(k, b"", row_count(v), 0, classes=classes_of(v, setup.task.meaning)) for k, v in rows.items()]
-        self._outage = Outage(setup, {each.site: each for part in ranks.shared(own) for each in part})
-        self._times_s, self.in_time, limits = deque(maxlen=200), 1e9, rules._limits
-        rules._limits = lambda *state: limits(*state) | {rules.LATE: min(self.in_time, limits(*state)[rules.LATE])}
-        self.records = {site: PassRecord() for site in range(setup.trial.sites)}
+        deaths = deaths_of(setup.trial, random.Random(setup.trial.seed))
+        super().__init__(fleet, None, ledger, deaths, Outage(setup, fleet.records))
+        self.records, taken = {site: PassRecord() for site in range(setup.trial.sites)}, shifts.taken
+        shifts.taken = lambda *arguments, **options: self._foresee(taken(*arguments, **options))
 
-    def _pass(self, *arguments):
-        """The loss of a member's pool is known a pass later, which is long before its next visit."""
-        self._fleet.late = {}
-        super()._pass(*arguments)
-        self._readings |= self._fleet.late
-        if end_s := float(os.environ.get("END", "0")):
-            self._times_s.append(now_s := self._ranks.from_first(time.time()))
-            if len(self._times_s) > FIRST_PASSES:
-                each_s = (now_s - self._times_s[FIRST_PASSES // 2]) / (len(self._times_s) - 1 - FIRST_PASSES // 2)
-                self.in_time = max(1, (end_s - now_s) / each_s)
+    def visit(self, records):
+        self._readings |= self._fleet.known
+        return super().visit(records)
 
-    def save(self, path):
-        parts = self._ranks.at_first(self._fleet.worker.saved())
-        if not self._ranks.own:
-            own, blocks = {name: getattr(self, name) for name in _SAVED}, {k: v for p in parts for k, v in p.items()}
-            write_atomically(path, pickle.dumps((own, self._outage.course, self.records, blocks)))
+    def without_states(self):
+        return pickle.dumps(({name: getattr(self, name) for name in _SAVED}, self._outage.course, self.records))
 
-    def weights(self):
-        """At the first rank."""
-        parts = self._ranks.at_first(self._fleet.worker.exact())
-        return None if self._ranks.own else self._fleet.worker.tensors({k: v for p in parts for k, v in p.items()})
+    def _foresee(self, after):
+        """So that an owner can make the next change straight after its step."""
+        baton = shifts.following(self._plan, replace(self._baton, course=rules.ended(after, self._plan.visit_s)))
+        self._fleet.following = cell_of(baton.number, len(self._cells)), shifts.grain(baton).coarseness
+        self._fleet.visits_left = rules.visits_left(self._plan, after)
+        return after
 
 
-def main(line):
-    ranks, began_s = Ranks(), time.monotonic()
-    setup = set_up(trial := trial_of(next(grid(line))))
-    use_one_core()
-    run, path = SpreadRun(setup, ranks, tensors_of(copy.deepcopy(setup.initial))), setup.passes_file
-    heldout = None if ranks.own else setup.task.heldout(FleetInfo(trial.sites, trial.seed))
-    model = None if ranks.own else copy.deepcopy(setup.initial)
-    if model:
-        average, threaded = state_of(model), Threaded(model, pool_of(trial.threads), trial.threads)
+def lead(setup, hosts):
+    began_s, trial, path, pool = time.monotonic(), setup.trial, setup.passes_file, pool_of(setup.trial.threads)
+    replica, saver = SharedReplica(setup, pool), pool_of(1)
+    model, heldout = replica.model, setup.task.heldout(FleetInfo(trial.sites, trial.seed))
+    average = copy.deepcopy(state_of(model))
+    quick.install(partial(product, pool, trial.threads), torch.linalg.eigh)
+    run = SpreadRun(fleet := SpreadFleet(setup, replica.blocks, hosts, PORT, Path(trial.cache, "limits.json")))
 
     def say(*words):
         print(f"{time.monotonic() - began_s:.0f} s:", *words, flush=True)
 
     def scores():
-        threaded.refresh()
         return {name: round(each, 3) for name, each in score(setup.task, model, heldout).items() if type(each) is float}
 
-    if saved := ranks.from_first(path and path.exists() and path.read_bytes()):
-        run.records |= run.restore(saved)
-    say(line, "|", len(saved or b""), "bytes restored")
-    traced, first = int(TRACES * run.course.progress), run.course.passes
+    def save(label, course, totals, states):
+        write_atomically(path, saved := pickle.dumps((course, totals, written := states())))
+        fleet.mesh.send([1], "keep", saved)
+        replica.load(
+            (each, State.read(each, setup.visits.settings, written[each.number]).weights) for each in replica.blocks
+        )
+        say("SCORE", label, scores())
+
+    def begin_saving():
+        label = f"{run.course.passes} passes at {run.course.progress:.3f}"
+        return saver.submit(guarded, save, label, run.without_states(), fleet.totals.copy(), fleet.ask_for_states())
+
+    if path.exists():
+        course, fleet.totals, written = pickle.loads(path.read_bytes())
+        run.records |= run.restore(pickle.dumps((*pickle.loads(course), written)))
+        fleet.known, fleet.totals["resumed"] = dict(run._readings), fleet.totals["resumed"] + 1
+    say("begins after", run.course.passes, "passes")
+    last = run.course.passes
     while run.visit(run.records):
-        if (passes := run.course.passes - first) in TIMED_PASSES or passes % 100 == 0:
-            spent_s = run._fleet.worker.spent_s
-            say(
-                run.course.passes,
-                f"passes at {run.course.progress:.3f}, floor {run.steering.pace.floor:.2f};",
-                *(f"{name} {each:.1f}," for name, each in spent_s.items()),
-            )
-            spent_s.clear()
-        if traced < (traced := int(TRACES * run.course.progress)) < TRACES:
-            if path:
-                run.save(path)
-            if weights := run.weights():
-                load_tensors(model, weights)
-                say(
-                    f"{run.course.progress:.2f}",
-                    run.steering.pace,
-                    scores(),
-                    f"forgetting={run.course.rota.forgetting:.2f}",
-                )
-    if weights := run.weights():
-        load_tensors(model, weights)
-        exact, final, layout = scores(), state_of(model), layout_of(model)
-        say("exact", exact)
-        load_state(model, apply(average, encode(final, average, layout, setup.align.sums.final_bits), layout))
-        del model.forward  # the last score is taken in float32
-        figures = scores() | {f"whole_{name}": each for name, each in exact.items()} | run.figures()
-        say("RESULT", line, "|", *(f"{name}={each:.4g}" for name, each in figures.items()))
-    ranks.shared(None)
+        if last == (last := run.course.passes):
+            continue
+        if last % REPORTED == 0 or last < REPORTED:
+            steering, pace = run.steering, " ".join(f"{each:.3g}" for each in run.steering.pace)
+            times = " ".join(f"{name}={fmean(each):.4g}" for name, each in fleet.noted.items())
+            say(last, f"passes at {run.course.progress:.3f}, {fleet.visits_left} left; withheld loss {steering.loss};")
+            say(" ", f"pace {pace}; {times}; swaps={fleet.pacing.swaps} slowness={fleet.pacing.slowness()}")
+            fleet.noted.clear()
+        if last % SAVED == 0:
+            begin_saving()
+    begin_saving().result()
+    exact, final, layout = scores(), state_of(model), layout_of(model)
+    load_state(model, apply(average, encode(final, average, layout, setup.align.sums.final_bits), layout))
+    torch.set_num_threads(trial.threads)
+    with replica.threaded.plain():  # the last score is taken in float32
+        figures = scores() | {f"whole_{name}": each for name, each in exact.items()} | run.figures() | fleet.totals
+    say("RESULT", *(f"{name}={each:.6g}" for name, each in figures.items()))
+
+
+def main(line, rank, *hosts):
+    setup = set_up(trial_of(next(grid(line))))
+    use_one_core()
+    sys.setswitchinterval(0.001)
+    Path(setup.trial.cache).mkdir(parents=True, exist_ok=True)
+    guarded(lambda: Machine(setup, hosts, int(rank), PORT).run() if int(rank) else lead(setup, hosts))
+    os._exit(0)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(*sys.argv[1:])

@@ -1,211 +1,130 @@
-"""The simulator's worker on many threads. The arithmetic is the shipped one, and only its order in time differs."""
+"""A machine that has every cell's view, and does its part of each visit. The arithmetic is the shipped one."""
 
-import math
+import os
+import sys
+import threading
 import time
-from collections import Counter
-from contextlib import contextmanager
-from functools import partial
-from statistics import median
+import traceback
+from collections import defaultdict
+from concurrent.futures import CancelledError
+from contextlib import suppress
+from queue import SimpleQueue
+from typing import Any, NamedTuple
 
-import numpy as np
-import torch
-
-from experiments.size.spread import quick
-from experiments.size.spread.threads import Threaded, pool_of, product
-from skerry.data.batches import row_count
-from skerry.learning.simulate.whole.worker import BATCH_ROWS, Sent, Unmeasured, Worker
-from skerry.learning.whole.member import Member
-from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.task_source import TaskSource
-from skerry.whole import owner
-from skerry.whole.states import State
-
-BATCH_ROWS["cpu"] = 3072  # many threads need large batches
-FLOORS = 200
-MOST_WAIT_S = 1.5  # for a member that is still scoring its pool. It then chooses from what it has, as a slow site does
-FAR_SLOWER = 1.7  # than the usual rank and a spare one, which then takes the members
-SLOWER = 1.5  # than a rank with small blocks or none, which then takes the large ones
+from experiments.size.spread.mesh import Mailbox, Mesh, in_background
+from experiments.size.spread.owning import Owning, groups_of
+from experiments.size.spread.sites import Sites
+from experiments.size.spread.threads import pool_of
+from skerry.merge.align.whole.views import View
+from skerry.storage.files import write_atomically
 
 
-class Deferred:
-    """A block's sender, which codes in a thread of the pool."""
-
-    def __init__(self, sender, pool):
-        self.sender, self._pool = sender, pool
-
-    def send(self, gradient, **options):
-        return self._pool.submit(self.sender.send, gradient, **options)
+class Visit(NamedTuple):
+    number: int
+    following: tuple[int, float]  # its cell, and the coarseness of its change
+    steering: Any  # None if all cells take the change, as when a run is resumed
+    classes: Any
+    owners: list[tuple[int, ...]]  # of each group
 
 
-class SpreadWorker(Worker):
-    """Gradients go straight to their owners. Members choose their next rows while the owners step."""
-
-    def __init__(self, ranks, setup, base):
-        self._setup, threads = setup, setup.trial.threads
-        self._places = min(ranks.count, max(map(len, setup.cells)))
-        self._placed = [rank if rank < self._places else None for rank in range(ranks.count)]  # the others are spare
-        Replica.floor_share = _seldom(Replica.floor_share)
-        super().__init__(setup, base, self._sites(ranks.own), set())
-        if not self._members:  # a spare rank must not stop the others to measure this
-            self._replica.floor_share = lambda _: None
-        self._ranks, self.spent_s, self._view_s = ranks, Counter(), 0.0
-        self._pool, self._owners, self._roots = (pool_of(threads) for _ in range(3))
-        self._idle, self._idlers = pool_of(1), pool_of(threads, 10)
-        self._threaded = Threaded(self._model, self._pool, threads)
-        quick.install(partial(product, self._pool, threads), self._roots)
-        self._choosing, self.late = self._idle.submit(dict), {}
-        self._by_size = sorted(self._blocks, key=lambda block: -block.size)
-        self._loader, self._loading = pool_of(2), {}
-        for member in self._members.values():
-            self._defer(member)
-
-    def begin(self, blocks):
-        super().begin(blocks)
-        self._hosted = self._ranks.shared(blocks)
-
-    def changes_for(self, cell, lost, coarseness):
-        assert not lost
-        times_s = self._ranks.shared(self._view_s)
-        self._move_blocks(times_s)
-        self._move_members(times_s)
-        views = self._views[cell]
-        with self._timed("change"):
-            return self._each_state(lambda number, state: owner.change_for(views[number], state, coarseness=coarseness))
-
-    def send(self, cell, changes, members, steering, present):
-        views = self._views[cell]
-        began_s = time.monotonic()
-        with self._timed("view"):
-            numbers = [block.number for block in self._by_size]
-            for view in self._pool.map(lambda number: views[number].changed(changes[number]), numbers):
-                views[view.block.number] = view
-        self._view_s += (time.monotonic() - began_s - self._view_s) / 4
-        self._choosing_end_s = time.monotonic() + MOST_WAIT_S
-        with self._timed("choosing"):
-            self.late, self._threaded.pool = self._choosing.result(), self._pool
-        self._members |= {site: self._restarted(site) for site in members if site in self._loading}
-        own = {site: self._members[site] for site in members if site in self._members}
-        with self._timed("gradient"), self._cast():
-            if new := [member for member in own.values() if not member._average.rows]:
-                self._replica.load((block, block.base) for block in self._blocks)
-                self._threaded.refresh()
-                for member in new:
-                    member._source.shift.adjust(steering.adjusts, present)
-                    member._adjusts = steering.adjusts
-                    member.score_average()
-            list(self._pool.map(lambda view: self._replica.put([(view.block, view.weights)]), views))
-            self._replica.load()
-            self._threaded.refresh()
-            coding = {site: self._gradient(site, steering, present) for site in own}
-            with self._timed("(coding)"):
-                messages = {site: [each.result() for each in futures] for site, futures in coding.items()}
-        for view in views:
-            if view.block.number not in self._states:
-                del vars(view)["weights"]  # which is half of the memory for views
-        sent = {site: Sent([range(len(each)) for each in messages[site]], own[site].reading()) for site in own}
-        self._threaded.pool, self._choosing_end_s = self._idlers, math.inf
-        self._choosing = self._idle.submit(self._choose, own)
-        with self._timed("swap"):
-            parcels = [{b: {site: each[b] for site, each in messages.items()} for b in some} for some in self._hosted]
-            self._inbox = self._ranks.swap(parcels)
-        return sent
-
-    def step(self, sent, steering):
-        def stepped(number, state):
-            received = sorted(each for parcel in self._inbox for each in parcel[number].items())
-            messages = {site: quick.Ahead(self._pool, state.block, each) for site, each in received}
-            result, written = owner.step(state, messages, steering), state.write()
-            self._states[number] = State.read(state.block, self._settings, written)
-            return result, len(written)
-
-        with self._timed("step"):
-            return self._each_state(stepped)
-
-    def tensors(self, exact):
-        self._choosing.result()
-        return super().tensors(exact)
-
-    def _sites(self, rank):
-        place = self._placed[rank]
-        return [] if place is None else [site for cell in self._setup.cells for site in cell[place :: self._places]]
-
-    def _defer(self, member):
-        member._senders = [Deferred(each, self._pool) for each in member._senders]
-        return member
-
-    def _move_members(self, times_s):
-        """To a spare rank, where they begin as after a restart."""
-        placed = self._placed
-        slow = max((rank for rank, each in enumerate(placed) if each is not None), key=times_s.__getitem__)
-        fast = min((rank for rank, each in enumerate(placed) if each is None), key=times_s.__getitem__, default=slow)
-        if times_s[slow] > FAR_SLOWER * max(times_s[fast], median(times_s)):
-            placed[slow], placed[fast] = None, placed[slow]
-            self.spent_s["moves of members"] += 1
-            if self._ranks.own in (slow, fast):
-                infos = map(self._setup.info, self._sites(self._ranks.own))
-                self._members = {}
-                self._loading = {each.index: self._loader.submit(self._setup.data, each) for each in infos}
-
-    def _restarted(self, site):
-        setup, data = self._setup, self._loading.pop(site).result()
-        gradients = setup.gradients(self._model, data, setup.info(site), BATCH_ROWS["cpu"])
-        source = (TaskSource if self._trial.whole.fits else Unmeasured)(gradients, self._model, site, setup.metric)
-        sizes = row_count(data), setup.training.least_rows, len(setup.cells)
-        return self._defer(Member(self._replica, source, self._settings.coding, *sizes))
-
-    def _move_blocks(self, times_s):
-        """Shared machines slow down for minutes at a time. All ranks apply the same changes, which shows who has."""
-        hosted = self._hosted
-        loads = [sum(self._blocks[number].size for number in each) for each in hosted]
-        busy = [rank for rank, load in enumerate(loads) if load > max(loads) / 2]
-        slow = max(busy, key=times_s.__getitem__)
-        fast = min((rank for rank in range(len(loads)) if rank not in busy), key=times_s.__getitem__, default=slow)
-        if times_s[slow] > SLOWER * times_s[fast]:
-            other = {slow: fast, fast: slow}.get(self._ranks.own)
-            written = {number: state.write() for number, state in self._states.items() if other is not None}
-            received = self._ranks.swap([written if rank == other else None for rank in range(len(loads))])
-            if other is not None:
-                self._states = {k: State.read(self._blocks[k], self._settings, v) for k, v in received[other].items()}
-            hosted[slow], hosted[fast] = hosted[fast], hosted[slow]
-            self.spent_s["moves"] += 1
-
-    def _gradient(self, site, steering, present):
-        member = self._members[site]
-        torch.manual_seed(int(np.random.SeedSequence([self._trial.seed, site, steering.visits]).generate_state(1)[0]))
-        futures = member.send(steering, self._plan.rows, present=present)
-        member.score_view()
-        assert futures, "a gradient is unsound"
-        return futures
-
-    def _choose(self, members):
-        with self._cast():
-            for member in members.values():
-                member.choose_rows(lambda: time.monotonic() < self._choosing_end_s, self._trial.whole.pool)
-                self.spent_s["pools cut short"] += time.monotonic() > self._choosing_end_s
-        return {site: member.reading() for site, member in members.items()}
-
-    def _each_state(self, function):
-        states = sorted(self._states.items(), key=lambda each: -each[1].block.size)
-        return dict(self._owners.map(lambda each: (each[0], function(*each)), states))
-
-    def _cast(self):
-        return torch.autocast("cpu", torch.bfloat16, self._trial.align.bfloat16)
-
-    @contextmanager
-    def _timed(self, name):
-        began_s = time.monotonic()
-        yield
-        self.spent_s[name] += time.monotonic() - began_s
+class Job(NamedTuple):
+    site: int
+    rows: int
+    is_gradient: bool
+    chosen: Any = None
 
 
-def _seldom(floor_share):
-    """One measurement takes 15 s at 50M. So a rank's members share one, and renew it once in so many times."""
-    found = []
+def places_of(count):
+    """Rank 0 leads. Ranks 1 and 2 have the first place in each cell, 3 and 4 the second, and so on."""
+    return (count - 1) // 2
 
-    def shared(replica, draw):
-        forward = vars(replica.model).pop("forward", None)
-        found.append(found[-1] if len(found) % FLOORS else floor_share(replica, draw))
-        vars(replica.model).update({"forward": forward} if forward else {})
-        return found[-1]
 
-    return shared
+def guarded(function, *arguments):
+    """Any error ends the process, so that the others go on without it."""
+    try:
+        with suppress(CancelledError):
+            function(*arguments)
+    except BaseException:
+        traceback.print_exc()
+        sys.stderr.flush()
+        os._exit(1)
+
+
+class Machine:
+    def __init__(self, setup, hosts, own, port):
+        self._setup, self._mailbox, self._visits, self._closed = setup, Mailbox(), SimpleQueue(), 0
+        self._pool, self._is_ready, place = pool_of(setup.trial.threads), threading.Event(), (own - 1) // 2
+        self._mesh = Mesh(hosts, own, port, self._receive)
+        self._sites = Sites(setup, self._pool, [site for cell in setup.cells for site in cell[place : place + 1]])
+        blocks = self._sites.replica.blocks
+        first, self._groups = [*map(View.first, blocks)], groups_of(blocks)
+        self._views = defaultdict(lambda: first)
+        self._owning = Owning(self._mesh, self._mailbox, self._pool, setup, blocks, self._views)
+        self._is_ready.set()
+
+    def run(self):
+        sites = self._sites
+        self._mesh.send([0], "ready", sites.readings(), sites.counts, sites.records)
+        sites.take_counts(self._mailbox.get(("counts", 0)))
+        while True:
+            visit, job = self._visits.get()
+            began_s, threaded = time.monotonic(), sites.replica.threaded
+            views, threaded.rows, threaded.spent_s = self._changed(visit), 0, 0.0
+            threaded.check, report = lambda: None, {"view": time.monotonic() - began_s}
+            if job and self._visits.empty() and job.is_gradient:
+                self._send(visit, job, views, began_s, report)
+            elif job and self._visits.empty():
+                reading, chosen = sites.score(visit, job, views, self._visits.empty)
+                self._mesh.send([0], "scored", job.site, reading, chosen)
+            if threaded.rows:
+                self._mesh.send([0], "speed", threaded.spent_s / threaded.rows)
+
+    def _send(self, visit, job, views, began_s, report):
+        def check():
+            if self._closed >= visit.number:
+                raise CancelledError
+
+        def deliver(block, message):
+            lengths[block.number] = len(message)
+            self._mesh.send(owners[block.number], "gradient", visit.number, block.number, job.site, message)
+
+        owners = {block: ranks for group, ranks in zip(self._groups, visit.owners, strict=True) for block in group}
+        self._sites.replica.threaded.check, lengths = check, {}
+        with suppress(CancelledError):
+            rows, ends_s = self._sites.send(visit, job, views, deliver)
+            report |= {name: each - began_s for name, each in zip(("load", "backward", "coded"), ends_s, strict=True)}
+            self._mesh.send([0], "sent", visit.number, job.site, rows, lengths, report)
+
+    def _changed(self, visit):
+        keys = [("change", visit.number, visit.following, group) for group in range(len(self._groups))]
+        cell, views, futures = visit.following[0], self._views[visit.following[0]], {}
+        while keys:  # in the order in which they come
+            for key in [key for key in keys if self._mailbox.future(key).done()] or time.sleep(0.002) or ():
+                keys.remove(key)
+                futures |= {k: self._pool.submit(views[k].changed, v) for k, v in self._mailbox.get(key).items()}
+        views = [futures[number].result() for number in range(len(views))]
+        self._views.update(dict.fromkeys([cell] if visit.steering else range(len(self._setup.cells)), views))
+        self._mailbox.put(("applied", visit.number), None)
+        self._mailbox.forget("change", visit.number)
+        return views
+
+    def _receive(self, sender, value):
+        if value is None:
+            return None if sender else os._exit(0)
+        self._is_ready.wait()
+        match value:
+            case "put", key, each:
+                self._mailbox.put(key, each)
+            case "visit", visit, job:
+                self._visits.put((visit, job))
+                self._closed = visit.number - 1
+                self._owning.forget(visit.number - 1)
+            case "closed", number:
+                self._closed = number
+            case "keep", saved:
+                in_background(write_atomically, self._setup.passes_file, saved)
+            case "gradient" | "lost" as name, *arguments:
+                getattr(self._owning, name)(*arguments)
+            case name, *arguments:
+                in_background(guarded, getattr(self._owning, name), *arguments)
+        return None

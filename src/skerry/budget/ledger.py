@@ -15,10 +15,12 @@ share.
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
 from skerry.budget.meter import EARLIER_PURPOSES, Purpose
 from skerry.formats.plan import BudgetPlan, is_unmetered
 
-STRANGERS_SHARE = 0.01
+STRANGERS_SHARE, WATCHING_SHARE = 0.01, 0.005
 UPKEEP_SHARE = 0.06  # of aligning's bytes, which can shrink, may pay for upkeep before gossip loses its last rounds
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
 FORFEIT_SHARE = 0.2  # of what is left for a stage of the merge: the most that one restart in it may forfeit
@@ -43,6 +45,7 @@ class Ledger:
         With `visits`, aligning leaves the observer's whole allowance, used or not, as a part of a latecomer's download.
         """
         self._plan, self._lead_bytes = plan.scaled(budget_bytes), lead_bytes
+        self.budget_bytes = budget_bytes
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.untouched_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes
@@ -57,6 +60,7 @@ class Ledger:
         self.spent = self.reserved = self.witnessed = 0
         self.has_forgotten: bool | None = None  # ever, on this disk. None until the cell has recorded a tranche
         self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
+        self.serving_bytes = 0  # for its part in giving its cell's associates the result
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
         self._bills_both, self._visits = bills_both, visits
         self._received, self._surcharges = Counter[bool](), Counter[bool]()  # by whether in passes: see `receive`
@@ -66,6 +70,16 @@ class Ledger:
         """Start from what the disk says."""
         self.spent = self.reserved = self._inherited = reserved
         self._earlier = Counter(earlier)
+
+    def extend(self, budget_bytes: int) -> None:
+        """Raise the cap. The new bytes are for aligning, and a few for watching it."""
+        more_bytes, plan = max(0, budget_bytes - self.budget_bytes), self._plan
+        watching_bytes = int(WATCHING_SHARE * more_bytes)
+        align_bytes = plan.align_bytes + more_bytes - watching_bytes
+        self._plan = replace(plan, align_bytes=align_bytes, observer_bytes=plan.observer_bytes + watching_bytes)
+        self.budget_bytes += more_bytes
+        self._control_limit += more_bytes
+        self._bulk_limit += more_bytes
 
     def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> bool:
         """Take in the cell's mark, and return whether the disk had forgotten it.
@@ -146,7 +160,7 @@ class Ledger:
     def align_room(self) -> int:
         """What the site can spend without touching the seal's bytes, the observer's, or those of a commit to come."""
         kept_bytes = self._plan.observer_bytes if self._visits and self._aligning else self._unused(Purpose.OBSERVER)
-        room = self.bulk_room - self.seal_bytes - max(0, kept_bytes)
+        room = self.bulk_room - self.seal_bytes - self.serving_bytes - max(0, kept_bytes)
         return room + (self._plan.released_bytes or 0) if self._aligning else room - self._plan.merge_bytes
 
     @property
@@ -168,7 +182,7 @@ class Ledger:
             return amount <= (
                 min(self.bulk_room, self._unused(purpose)) if is_observer else self._room(Purpose.GOSSIP, False)
             )
-        result_bytes = self.seal_bytes + int(RESULT_SHARE * self._plan.merge_bytes)
+        result_bytes = self.seal_bytes + self.serving_bytes + int(RESULT_SHARE * self._plan.merge_bytes)
         return amount <= max(self.bulk_room - self.prepaid - result_bytes, self._unused(purpose) if is_observer else 0)
 
     def covers(self, amount: int, *, bulk: bool) -> bool:

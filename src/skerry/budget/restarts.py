@@ -37,7 +37,7 @@ class Restarts:
     def __init__(self, plan: Plan, index: int, control_db: Disk, wall_clock: Callable[[], float], emit: Emit) -> None:
         self._plan, self._control_db, self._wall_clock, self._emit = plan, control_db, wall_clock, emit
         start_bytes = (plan.budget.margin_bytes + plan.budget.tranche_bytes) / 2
-        self._free = max(LEAST_FREE, FREE_SHARE * plan.sites[index].budget_bytes / start_bytes)
+        self._free = max(LEAST_FREE, FREE_SHARE * plan.site(index).budget_bytes / start_bytes)
         self.is_pausing = False
 
     async def pause(self, ledger: Ledger) -> None:

@@ -12,7 +12,7 @@ from skerry.cell.excuses import Excuses
 from skerry.cell.run_task import RunTask
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
-from skerry.formats.plan import Plan
+from skerry.formats.plan import Plan, SiteRole
 from skerry.net.health import CellState, Health
 from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
@@ -39,8 +39,16 @@ class Context:
 
     @cached_property
     def members(self) -> tuple[int, ...]:
-        """This site's cell, itself included."""
+        """This site's cell, itself included unless it is an associate."""
         return self.topology.members(self.me)
+
+    @property
+    def is_associate(self) -> bool:
+        return self.me >= len(self.plan.sites)
+
+    def associates(self, role: SiteRole | None = None) -> list[int]:
+        """Of this site's cell."""
+        return list(self.peers.directory.associates(self.topology.cell_of(self.me), role))
 
     @property
     def health(self) -> Health:
@@ -116,7 +124,7 @@ class Context:
         return Backoff(lambda: patiences * self.patience_s, self.random, 1.5, longest_s=longest_s)
 
     def name(self, site: int) -> str:
-        return self.plan.sites[site].name
+        return self.peers.directory[site].name if site in self.peers.directory else f"site number {site}"
 
     def names(self, sites: Iterable[int]) -> tuple[str, ...]:
         return tuple(map(self.name, sites))

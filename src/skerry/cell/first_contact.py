@@ -12,14 +12,15 @@ import itertools
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.cell.order_log import OrderLog
 from skerry.fleet.cells import rotated
 from skerry.formats.messages import Incarnation, Join, Memory, Vote
 from skerry.waiting import Signal, now, until
 
 
 class FirstContact:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, orders: OrderLog) -> None:
+        self._context, self._orders = context, orders
         self._others = rotated(context.members, context.topology.seat_of(context.me))[1:]
         self._asking: set[int] = set()
         self._callers: dict[int, bool] = {}  # whether each has been called back
@@ -69,7 +70,9 @@ class FirstContact:
         return self._memory is not None or self._next_caller() is not None
 
     async def _ask(self, member: int, incarnation: Incarnation) -> None:
-        vote = await self._context.peers.try_ask(member, Join(incarnation), Vote, Purpose.UPKEEP)
+        request = Join(incarnation, self._orders.ids, self._orders.own_admission())
+        vote = await self._context.peers.try_ask(member, request, Vote, Purpose.UPKEEP)
+        await self._orders.take(member, vote.orders if vote else ())
         self._asking.discard(member)
         if vote and not self._memory:
             self._memory = vote.memory or Memory({}, {}, {})  # a member that is in the next run has none

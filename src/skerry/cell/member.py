@@ -10,12 +10,14 @@ from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.first_contact import FirstContact
+from skerry.cell.order_log import OrderLog
 from skerry.cell.poll import Poll
 from skerry.cell.timekeeping import keep_clock_right
 from skerry.cell.voter import Voter, VoteRequest
 from skerry.errors import RunFailed
-from skerry.formats.manifest import SEAL_SLOT, Decision, Seal
+from skerry.formats.manifest import Decision, Seal
 from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Vote, Witness
+from skerry.stopwatch import stopping_timers
 from skerry.waiting import now, race, until
 
 # A stray message of a dead incarnation can supersede a site too, but not again and again.
@@ -25,19 +27,20 @@ MOST_SETTLING_PATIENCES = 12
 
 
 class Member:
-    def __init__(self, context: Context, voter: Voter, clock: RunClock) -> None:
-        self._context, self._voter, self._clock = context, voter, clock
+    def __init__(self, context: Context, voter: Voter, clock: RunClock, orders: OrderLog) -> None:
+        self._context, self._voter, self._clock, self._orders = context, voter, clock, orders
         self._round, self._joined_at = 0, 0.0
         self._told_bytes = 0  # the latest mark that this process has sent out without a poll
         self._counted_incarnation = 0  # the meter has been charged for every incarnation up to this one
         self._clock_offsets_s: list[float] = []
-        self.first_contact = FirstContact(context)
+        self.first_contact = FirstContact(context, orders)
         self.caught_up = asyncio.Event()
 
     async def stay_caught_up(self) -> None:
         incarnation = self._next_incarnation()
         self._counted_incarnation = incarnation.number - 1 if self._context.account.ledger.is_inherited else 0
-        self._voter.memory.merge(await self.first_contact.run(incarnation))
+        with stopping_timers(False):  # a site that starts in a pause may hear of its end this way
+            self._voter.memory.merge(await self.first_contact.run(incarnation))
         self._voter.changed.fire()
         incarnation = self._next_incarnation(incarnation)
         self._correct_meter(incarnation)
@@ -173,7 +176,7 @@ class Member:
                 self._correct_meter(incarnation)
                 await retries.sleep()
             self._correct_meter(incarnation)
-            await self._voter.write(*context.members, SEAL_SLOT)  # if it cannot, it can still use its peers' votes
+            await self._voter.write(*self._voter.slots())  # if it cannot, it can still use its peers' votes
             if now() < self._joined_at + context.patience_s:
                 break
         self._voter.incarnation = self._counted_incarnation = incarnation.number
@@ -182,7 +185,7 @@ class Member:
         context.emit("caught_up", life=incarnation.number, bytes_spent=context.account.ledger.spent)
 
     async def _join(self, incarnation: Incarnation) -> bool:
-        poll = Poll(self._context, Join(incarnation), Purpose.UPKEEP)
+        poll = Poll(self._context, Join(incarnation, self._orders.ids, self._orders.own_admission()), Purpose.UPKEEP)
         tally = poll.tally
 
         def is_enough() -> bool:
@@ -192,6 +195,8 @@ class Member:
 
         joined = await poll.run(is_enough)
         self._joined_at = poll.voted_at
+        for member, granted in list(tally.votes.items()):
+            await self._orders.take(member, granted.orders)
         for vote in (*tally.votes.values(), poll.refusal):
             if vote and vote.memory:
                 self._voter.memory.merge(vote.memory)

@@ -10,6 +10,7 @@ from skerry.cell.tally import Tally
 from skerry.cell.voter import VoteRequest
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.messages import Vote
+from skerry.stopwatch import uptime_s
 from skerry.waiting import Backoff, Signal, change, now
 
 SPARE_VOTERS = 2
@@ -62,16 +63,17 @@ class Poll:
         return not self.refusal
 
     async def _ask(self, member: int) -> None:
-        context, asked_at = self._context, now()
+        context, asked_at, began_s = self._context, now(), uptime_s()
         vote = await context.peers.try_ask(member, self._request, Vote, self._purpose)
         self._asking.remove(member)
+        took_s = uptime_s() - began_s
         if vote and vote.granted:
             self.tally.add(member, vote)
             self.voted_at = max(self.voted_at, asked_at)  # at the earliest
-            if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
+            if member != context.me and vote.clock_unix_s is not None and took_s < context.patience_s:
                 # From the call's middle, so that a reading is wrong by at most half of the call's time.
-                self._clock_offsets_s[member] = vote.clock_unix_s - (asked_at + now()) / 2
-                self.clock_error_s = max(self.clock_error_s, (now() - asked_at) / 2)
+                self._clock_offsets_s[member] = vote.clock_unix_s - began_s - took_s / 2
+                self.clock_error_s = max(self.clock_error_s, took_s / 2)
         elif vote and (vote.incarnation or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off

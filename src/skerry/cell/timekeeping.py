@@ -14,7 +14,8 @@ from skerry.cell.context import Context
 from skerry.cell.poll import Poll
 from skerry.fleet.cells import majority
 from skerry.formats.messages import ClockMoved, Witness
-from skerry.waiting import now, until
+from skerry.stopwatch import uptime_s
+from skerry.waiting import until
 
 LOOKS_A_RUN, LONGEST_LOOK_S = 256, 60.0
 PAUSE_GROWTH = 1.25  # after each reading, so that a clock that keeps stepping costs few bytes
@@ -41,7 +42,7 @@ async def keep_clock_right(context: Context, clock: RunClock, offsets_s: list[fl
 
 def _is_settled(context: Context, clock: RunClock, offsets_s: list[float]) -> bool:
     """Whether most of the whole cell agreed with the run's clock, so that the others could not move it."""
-    own_s = clock.wall_clock() - now()
+    own_s = clock.wall_clock() - uptime_s()
     errors_s = (each - own_s + clock.error_s() for each in (own_s, *offsets_s))
     return sum(abs(each) <= context.plan.link.patience_s for each in errors_s) >= majority(len(context.members))
 

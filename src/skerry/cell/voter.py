@@ -22,9 +22,12 @@ class Voter:
         self.changed = Signal()  # of the incarnation, or of a decision
 
     async def open(self) -> None:
-        for stored in await self._control_db.get([_key(site) for site in (*self._context.members, SEAL_SLOT)]):
+        for stored in await self._control_db.get(list(map(_key, self.slots()))):
             if stored:
                 self.memory.merge(msgspec.msgpack.decode(stored, type=Memory))
+
+    def slots(self) -> list[int]:
+        return [*self._context.members, *self._context.associates(), SEAL_SLOT]
 
     async def wait_to_catch_up(self) -> bool:
         """Wait only briefly, so that the caller does not time out."""

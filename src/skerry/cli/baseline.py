@@ -23,7 +23,7 @@ def command(fleet_path: Path, sites: int | None, seed: int | None, threads: int 
     improving, and reports the highest held-out scores. Every site's data must be readable on this machine.
     """
     fleet = load_fleet(fleet_path, sites, seed)
-    from skerry.rehearsal.baseline import Attempt, train_baseline  # imports torch
+    from skerry.lab.rehearsal.baseline import Attempt, train_baseline  # imports torch
 
     with console(stderr=True).status("Pooling the sites' rows") as status:
 

@@ -11,7 +11,7 @@ from skerry.cli.options import json_option, seed_option
 from skerry.cli.output import console, print_json
 from skerry.cli.verify import print_verdict
 from skerry.fleet.config import load_fleet
-from skerry.rehearsal import faults
+from skerry.lab.rehearsal import faults
 from skerry.verify.verify import verify
 
 DEMO = Path(faults.__file__).with_name("demo")
@@ -23,12 +23,13 @@ DEMO = Path(faults.__file__).with_name("demo")
 @json_option
 def command(out: Path | None, seed: int | None, as_json: bool) -> None:
     """Run a small fleet on this machine, kill a site in the merge, and check each promise."""
-    from skerry.rehearsal.capacity_check import fitting_duration_s  # these import torch
-    from skerry.rehearsal.rehearsal import Options, rehearse
+    from skerry.lab.rehearsal.capacity_check import fitting_duration_s  # these import torch
+    from skerry.lab.rehearsal.rehearsal import Options, rehearse
 
     fleet = load_fleet(DEMO, seed=seed)
     duration_s = max(fleet.run.duration_s, fitting_duration_s(fleet))
-    options = Options(faults.Faults.read(DEMO / "faults.toml"), duration_s, baseline=True)
+    # Muon's baseline would take ten minutes more, and scores 86.4 on this task where AdamW's scores 86.7.
+    options = Options(faults.Faults.read(DEMO / "faults.toml"), duration_s, baseline=True, tries_muon=False)
     with tempfile.TemporaryDirectory(prefix="skerry-demo-") as scratch:
         folder = out or Path(scratch)
         summary = rehearse(fleet, folder, options, console(stderr=True))

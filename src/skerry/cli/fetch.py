@@ -20,7 +20,9 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import UNCOUNTED, Scores, headline, pooled_scores
 from skerry.formats.scorecard import FEW
 from skerry.ops.fetch import Fetched, fetch
+from skerry.ops.fetch_current import GOOD_BITS, FetchedCurrent, fetch_current
 from skerry.ops.fetch_snapshot import fetch_snapshot
+from skerry.ops.progress import so_far_rows
 from skerry.verify.fetched import REFUSED_FILE
 from skerry.verify.wording import grouped, notes_on_keeping, seal_rows
 
@@ -36,11 +38,12 @@ from skerry.verify.wording import grouped, notes_on_keeping, seal_rows
     help="Also bring N random pieces of every contribution, for `verify` to check.",
 )
 @click.option("--wait", is_flag=True, help="Wait until the merge has finished.")
+@click.option("--current", is_flag=True, help="During the passes: bring their newest model instead, which is unsealed.")
 @click.option("--snapshot", is_flag=True, help="During training: bring one site's present model instead.")
 @click.option("--site", metavar="NAME", help="The site that --snapshot asks. By default, any.")
 @json_option
 def command(
-    bundle_path: Path, out: Path, audit: int, wait: bool, snapshot: bool, site: str | None, as_json: bool
+    bundle_path: Path, out: Path, audit: int, wait: bool, current: bool, snapshot: bool, site: str | None, as_json: bool
 ) -> None:
     """Download the final model, the average and the sites' summaries, with the observer's bundle.
 
@@ -48,6 +51,8 @@ def command(
     """
     if snapshot and (audit or wait):
         raise BadInput("--snapshot: --audit and --wait are for the final model; leave them out")
+    if current and (snapshot or audit or wait):
+        raise BadInput("--current: --snapshot, --audit and --wait are for other models; leave them out")
     if site is not None and not snapshot:
         raise BadInput("--site: it goes only with --snapshot")
     bundle = Bundle.open(bundle_path)
@@ -63,7 +68,12 @@ def command(
             if screen.is_terminal or not as_json:
                 screen.print(text, markup=False)
 
-        fetched = uvloop.run(fetch(bundle, out, audit=audit, wait=wait, progress=progress, say=say))
+        if current:
+            so_far = uvloop.run(fetch_current(bundle, out, progress, say))
+        else:
+            fetched = uvloop.run(fetch(bundle, out, audit=audit, wait=wait, progress=progress, say=say))
+    if current:
+        return print_json(so_far) if as_json else _describe_current(so_far)
     scores = {name: summary.score for name, summary in fetched.summaries.items() if summary.score}
     if as_json:
         print_json(
@@ -92,6 +102,17 @@ def _snapshot(bundle: Bundle, out: Path, site: str | None, as_json: bool) -> Non
             f"Wrote {fetched.snapshot}: the model of {fetched.site} at step {fetched.steps:,}, "
             f"rounded to {fetched.bits:g} bits a value. The merged model will be better than any one site's."
         )
+
+
+def _describe_current(fetched: FetchedCurrent) -> None:
+    click.echo(f"Wrote {fetched.model}: the model after {fetched.passes:,} passes, at {fetched.bits:g} bits a value.")
+    click.echo("It is UNSEALED: the fleet has not judged it, and the passes go on. Do not deploy it.")
+    if fetched.bits < GOOD_BITS:
+        click.echo("The allowance paid for only so few bits, so the file may score a point below the figures here.")
+    if fetched.newest_passes > fetched.passes:
+        click.echo(f"Other sites have the model after {fetched.newest_passes:,} passes.")
+    for label, text in so_far_rows(fetched.scores) if fetched.scores else ():
+        click.echo(f"{label}: {text}.")
 
 
 def _file_of(fetched: Fetched) -> str:

@@ -20,7 +20,7 @@ from skerry.formats.score import IN_POINTS, Metric, shown
 from skerry.verify.promises import most_gap
 
 if TYPE_CHECKING:
-    from skerry.rehearsal.forecast.run import Forecast, Outcome
+    from skerry.lab.forecast.run import Forecast, Outcome
 
 BAR_WIDTH = 30
 
@@ -76,7 +76,7 @@ def command(
     fleet_sites = len(fleet.sites)
     with suppress(BadInput):  # the file may leave the count to --sites
         fleet_sites = max(fleet_sites, len(load_fleet(fleet_path).sites))
-    from skerry.rehearsal.forecast.run import Means, make_forecast  # imports torch
+    from skerry.lab.forecast.run import Means, make_forecast  # imports torch
 
     with _output_aside():
         means = Means(device, threads, memory_bytes, patience_s, smaller)

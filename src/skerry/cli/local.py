@@ -21,7 +21,7 @@ from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes, format_duration
 from skerry.formats.score import describe_scores
-from skerry.rehearsal.faults import Faults
+from skerry.lab.rehearsal.faults import Faults
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
 from skerry.verify.wording import (
@@ -94,7 +94,7 @@ def command(
         raise BadInput('--loop: give the command that runs your program, such as "python loop.py".')
     fleet = load_fleet(fleet_path, sites, seed)
     faults = Faults.read(faults_path) if faults_path else Faults()
-    from skerry.rehearsal.rehearsal import Options, rehearse  # imports torch
+    from skerry.lab.rehearsal.rehearsal import Options, rehearse  # imports torch
 
     options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline, budget, loop)
     summary = rehearse(fleet, out, options, console(stderr=True))

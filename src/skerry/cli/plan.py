@@ -2,7 +2,8 @@
 
 import dataclasses
 import statistics
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import click
@@ -17,8 +18,9 @@ from skerry.fleet.units import Budget, Price, format_bytes, format_duration, lis
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.compute import EPOCHS
-from skerry.planning.forecast import Forecast, billed_budget_bytes, fleets_bill, forecast
+from skerry.planning.forecast import Forecast, billed_budget_bytes, fleets_bill, forecast, sites_bills
 from skerry.planning.planner import make_plan
+from skerry.planning.serving import role_notes
 
 
 @click.command()
@@ -39,7 +41,7 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
     check_fleets_cuts(fleet)
     expected = forecast(plan)
     if as_json:
-        print_json(_summary(plan, expected, fleet.link.price))
+        print_json(_summary(plan, expected, fleet.prices))
         return
     cells = f"{len(plan.cells)} cells" if len(plan.cells) > 1 else "one cell"
     console().print(
@@ -48,22 +50,38 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
     )
     print_table(_bytes_rows(plan, expected), header=("Bytes for each site", "Sent", "Received", "Sent, in M"))
     console().print()
-    print_table(_facts(plan, expected, fleet.link.price))
+    print_table(_facts(plan, expected, fleet.prices))
+    if any(site.price != fleet.link.price for site in fleet.everyone):
+        console().print()
+        print_table(_bill_rows(plan, expected, fleet.prices), header=("Each site's bill", "About", "At most"))
     for note in _notes(fleet, plan, expected):
         console().print(f"\n{note}")
 
 
-def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, object]:
+def _bill_rows(plan: Plan, expected: Forecast, prices: Mapping[str, Price]) -> list[tuple[str, ...]]:
+    """Sites whose bills are alike share a row."""
+    alike, bills = defaultdict[tuple[str, ...], list[str]](list), sites_bills(plan, expected, prices, plan.link.billing)
+    for name in (site.name for site in plan.everyone):
+        alike[tuple(_money(each, prices) for each in bills[name]) if name in bills else ("no price", "")].append(name)
+    return [(list_names(names), *amounts) for amounts, names in alike.items()]
+
+
+def _money(amount: float, prices: Mapping[str, Price]) -> str:
+    return f"{amount:,.2f} {next(iter(prices.values())).currency}".strip()
+
+
+def _summary(plan: Plan, expected: Forecast, prices: Mapping[str, Price]) -> dict[str, object]:
     bill = None
-    if price:
-        ways = {
-            way: dict(zip(("expected", "at_most"), fleets_bill(plan, expected, price, way), strict=True))
-            for way in ("sent", "both")
-        }
-        bill = {"currency": price.currency, **ways[plan.link.billing], **ways}
+    if prices:
+        keys, currency = ("expected", "at_most"), next(iter(prices.values())).currency
+        ways = {way: dict(zip(keys, fleets_bill(plan, expected, prices, way), strict=True)) for way in ("sent", "both")}
+        bills = sites_bills(plan, expected, prices, plan.link.billing)
+        sites = {name: dict(zip(keys, each, strict=True)) for name, each in bills.items()}
+        bill = {"currency": currency, **ways[plan.link.billing], **ways, "sites": sites}
     return {
         "run": plan.name,
         "sites": len(plan.sites),
+        "roles": {site.name: site.role for site in plan.associates or ()},
         "cells": [len(cell) for cell in plan.cells],
         "predicts": plan.kind,
         "bits": plan.merge.bits,
@@ -140,12 +158,14 @@ def _busy(expected: Forecast) -> str:
     )
 
 
-def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[str, str]]:
+def _facts(plan: Plan, expected: Forecast, prices: Mapping[str, Price]) -> list[tuple[str, str]]:
     def span(duration_s: float) -> str:
         return f"{format_duration(duration_s)} ({duration_s / expected.model_time_s:.2f} T)"
 
     training = plan.training
-    if training.steps:
+    if training.is_skipped:
+        steps, rows = "none: sites read their rows", "those that each site draws for the passes"
+    elif training.steps:
         steps, rows = f"{training.steps:,} steps", f"{training.steps * training.batch_size:,} a site"
         rows += "; a site that has more trains on only some. Without `steps`, it sees them all"
     else:
@@ -173,6 +193,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
             turns += f", then {sums.closing_passes:,} passes of all sites; a site works in {sums.site_passes:,}"
     commit = f"{span(expected.commit_window_s)}, with a floor of {span(expected.commit_floor_s)}"
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
+    contribution = f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"
     until_told = ", and until its neighbours have the result" if plan.merge.stays_until_told else ""
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
     silence_s = max(plan.merge.grace_s, (align and align.visits and align.visits.absence_s) or 0)
@@ -182,7 +203,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Predicts", _predicts(plan)),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
         ("Core", _core(plan.layout)),
-        ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
+        ("Contribution", "none, since the passes start from the parent" if training.is_skipped else contribution),
         ("Aligning", aligning),
         *([("Turns", turns)] if turns else []),
         *([("Gradient", gradient)] if gradient else []),
@@ -198,25 +219,23 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Disk", f"{format_bytes(expected.disk_bytes)} a site, besides its data"),
         ("Memory", f"about {format_bytes(expected.memory_bytes)} a site, besides its data and a batch's activations"),
     ]
-    if price:
+    if prices:
         for label, way, what in (("Bill", "sent", "the bytes that the fleet sends"), ("", "both", "both directions")):
-            likely, most = (
-                f"{amount:,.2f} {price.currency}".strip() for amount in fleets_bill(plan, expected, price, way)
-            )
+            likely, most = (_money(amount, prices) for amount in fleets_bill(plan, expected, prices, way))
             facts.append((label, f"about {likely} for {what}, and at most {most}"))
     return facts
 
 
 def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
     notes = []
-    if fleet.link.price and "billing" not in fleet.link.model_fields_set:
+    if fleet.prices and "billing" not in fleet.link.model_fields_set:
         notes.append('The budget counts bytes sent. If both directions are billed, set billing = "both" under [link].')
     if plan.link.packet_overhead_bytes and not fleet.states_overhead:
         notes.append(
             f"This allows {plan.link.packet_overhead_bytes} B a packet for a VPN."
             ' Set packet_overhead under [link] to what yours adds, or to "0 B" without one.'
         )
-    if not plan.gossip.rounds and fleet.gossip.method != "none":
+    if not plan.gossip.rounds and fleet.gossip.method != "none" and not plan.training.is_skipped:
         notes.append(
             "No gossip fits, so expect a poor model if the sites' data differ. Raise the budget or the duration."
         )
@@ -224,11 +243,11 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
         notes.append("The links, the duration and the steps leave no use for more of the budget.")
     if fleet.merge.align and not plan.align:
         notes.append("merge.align_time is 0, so the final model is the plain average of the sites' own.")
-    return [*notes, *_uneven_notes(plan, expected)]
+    return [*notes, *_uneven_notes(plan, expected), *role_notes(plan)]
 
 
 def _uneven_notes(plan: Plan, expected: Forecast) -> Iterator[str]:
-    if unmetered := [site.name for site in plan.sites if site.is_unmetered]:
+    if unmetered := [site.name for site in plan.everyone if site.is_unmetered]:
         share = (plan.align and plan.align.visits and plan.align.visits.hub_share) or 0
         work = f" They pass on {share:.0%} of the changes in whole passes." if share else ""
         yield f"These are unmetered, and are not in the bytes or the bill above: {list_names(unmetered)}.{work}"

@@ -11,7 +11,7 @@ from skerry.cli.options import fleet_argument, json_option, out_option
 from skerry.cli.output import print_json
 from skerry.fleet.bundle import IDENTITY_DIR
 from skerry.fleet.config import Fleet, load_fleet
-from skerry.fleet.units import format_duration, format_time
+from skerry.fleet.units import format_duration, format_time, list_names
 from skerry.formats.plan import Plan
 from skerry.ops.overlay import CONFIG_FILE
 from skerry.ops.provision import observer_folder, present_run, provision, provisioned_task, relay_folder, site_folder
@@ -20,6 +20,10 @@ from skerry.ops.run_records import Record, authority_folder, last_record
 MENDED = (
     "The task has changed from version {} to {}, so every site needs its new bundle. Once one site has it, the others "
     "add nothing to the model until they have it too. If the edit is not for this run, undo it and provision again."
+)
+ADMITTED = (
+    "Admitted to the run: {}. Start each with its bundle, and it tells the other sites, which need no new one. "
+    "Copy the observer's bundle again, and back up the authority."
 )
 KEPT = " Sites keep what they have learned. If the model is now to learn something else, give the run a new name."
 
@@ -33,7 +37,8 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     """Write a bundle for each site, and one for the observer.
 
     The authority's key is kept in authority/, beside the fleet file. Provisioning the same fleet again gives the
-    same plan and the same keys, and leaves every site's state as it is. Once a run has begun, its plan cannot change.
+    same plan and the same keys, and leaves every site's state as it is. Once a run has begun, its plan cannot change,
+    but a new row of the roster admits that site to it.
     """
     fleet = load_fleet(fleet_path)
     import_torch()
@@ -44,7 +49,11 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     if before and (after := provisioned_task(out, plan)) and after.digest != before.digest:
         click.echo(MENDED.format(before.digest, after.digest) + KEPT * record.may_have_begun, err=True)
     warn_of_change(earlier, plan)
-    if plan.start_unix_s + plan.cutoff_s < time.time():
+    if new := (plan.admitted or ())[len((earlier and earlier.plan.admitted) or ()) :]:
+        click.echo(ADMITTED.format(list_names([site.name for site in new])), err=True)
+        if not plan.align and any(site.has_rows for site in new):
+            click.echo("This run has no passes, so a new site only gets the final model.", err=True)
+    elif plan.start_unix_s + plan.cutoff_s < time.time():
         click.echo("This run is past its cutoff. To train afresh, give it a new name in the fleet file.", err=True)
     if replace:
         click.echo(
@@ -69,7 +78,7 @@ def warn_of_change(earlier: Record | None, plan: Plan) -> None:
 
 
 def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> None:
-    bundles = {site.name: site_folder(out, site.name) for site in plan.sites}
+    bundles = {site.name: site_folder(out, site.name) for site in plan.everyone}
     if as_json:
         print_json(
             {
@@ -88,7 +97,8 @@ def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> Non
     click.echo(
         f"Wrote {len(bundles)} bundles to {site_folder(out, 'NAME')}, and the observer's to {observer_folder(out)}.\n"
         f'The run "{plan.name}" (plan {plan.digest[:12]}) {when}, at {format_time(plan.start_unix_s)}.\n'
-        f"Keep {authority_folder(fleet)} here, and back it up. Copy each site only its own bundle, and there run:\n"
+        f"Keep {authority_folder(fleet)} here, and back it up. Copy each site only its own bundle.\n"
+        f"On the site {plan.sites[0].name}, for example, run:\n"
         f"  skerry doctor {example}\n"
         f"  skerry node {example}"
     )

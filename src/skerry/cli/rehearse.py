@@ -41,7 +41,7 @@ def command(
     sample = load_fleet(fleet_path, min(SAMPLE_SITES, len(fleet.sites)) if sites is None else sites, seed)
     own = fleet.run.budget
     budgets = budgets or tuple(replace(own, amount=own.amount * factor) for factor in BUDGET_FACTORS)
-    from skerry.rehearsal.budgets import PLOT_FILE, compare_budgets  # imports torch
+    from skerry.lab.rehearsal.budgets import PLOT_FILE, compare_budgets  # imports torch
 
     comparison = compare_budgets(sample, len(fleet.sites), budgets, out, duration_s, console(stderr=True))
     if as_json:

@@ -51,9 +51,10 @@ def _show_site(bundle: Bundle, as_json: bool) -> None:
 
 
 def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
-    from skerry.ops.observer import inspect_fleet  # a site's own status needs no network code
+    from skerry.ops.observer import inspect_associates, inspect_fleet  # a site's own status needs no network code
 
-    fleet = overview_of(bundle.plan, *inspect_fleet(bundle, STATUS), bundle.task_digest)
+    members, silent = inspect_fleet(bundle, STATUS)
+    fleet = overview_of(bundle.plan, members | inspect_associates(bundle, members.values()), silent, bundle.task_digest)
     if as_json:
         print_json(fleet)
         return

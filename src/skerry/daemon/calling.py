@@ -47,7 +47,7 @@ class Caller:
         try:
             answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
         except Unreachable as error:
-            reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
+            reason = str(error).removeprefix(f"{self.plan.site(site).name}: ")
             if self._purpose is Purpose.OBSERVER and isinstance(error, Replaced):  # asking on would not help
                 raise BadInput(str(error)) from None
             if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
@@ -87,7 +87,7 @@ class Caller:
                 return str(error)
 
         sites = list(sites)
-        names = [self.plan.sites[site].name for site in sites]
+        names = [self.plan.site(site).name for site in sites]
         answers = dict(zip(names, await asyncio.gather(*map(ask_one, sites)), strict=True))
         return (
             {name: answer for name, answer in answers.items() if not isinstance(answer, str)},
@@ -127,6 +127,8 @@ def known_addresses(bundle: Bundle, *, is_node: bool = False) -> AddressBook:
 
 async def call_back(bundle: Bundle, addresses: AddressBook, meter: Meter, peer: int) -> bytes:
     """Dials a peer afresh, which shows its `doctor` whether it can accept connections. Returns why not, or nothing."""
+    if peer >= len(bundle.plan.everyone):
+        raise Refusal("its bundle is from before the caller was admitted")
     async with calling(bundle, meter, addresses=addresses) as caller:
         try:
             await caller.ask(peer, PULSE, bytes)

@@ -21,6 +21,7 @@ from skerry import linux
 from skerry.budget.meter import Purpose
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.calling import CALL_BACK, call_back, known_addresses
+from skerry.daemon.current import CurrentModel
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.earlier_runs import earlier_handlers
 from skerry.daemon.event_log import EventLog
@@ -42,7 +43,8 @@ from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, NO_MODEL_STATUS, BadInput, exit_status, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
-from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
+from skerry.formats.current import CURRENT_PREFIX
+from skerry.formats.messages import MODEL, Gossip, Inspect, Pull, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.formats.site_model import SiteModel
 from skerry.formats.status import Waiting
@@ -53,6 +55,8 @@ from skerry.net.tls.generations import Generations, with_earlier_retirements
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.net.tls.signatures import is_genuine
 from skerry.net.transport import Refusal
+from skerry.planning.extension import bought
+from skerry.stopwatch import Stopwatch
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, change, race
 
@@ -61,6 +65,10 @@ MOST_TIMER_SLACK_S = 0.02
 PARTING_S = 60.0  # how long the companion may hold up a site that has lingered long enough
 
 Companion = Callable[["Daemon"], Coroutine[Any, Any, None]]
+
+
+class _Loop(Stopwatch, uvloop.Loop):  # type: ignore[misc]
+    pass
 
 
 def run_daemon(
@@ -78,7 +86,7 @@ def run_daemon(
 
     async def main(stack: ExitStack) -> int:
         # Waking up is most of what a busy link costs the processor, so timers wait for the next packet.
-        packet_s = SEGMENT_BYTES / bundle.plan.sites[bundle.index].up_bytes_s
+        packet_s = SEGMENT_BYTES / bundle.plan.site(bundle.index).up_bytes_s
         linux.let_timers_slip(min(packet_s, bundle.plan.link.round_trip_s / 5, MOST_TIMER_SLACK_S))
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(WORKER_THREADS, "skerry-work"))
         daemon = Daemon(bundle, stack, wall_clock, link)
@@ -87,7 +95,7 @@ def run_daemon(
 
     say_waiting = partial(print, f"Waiting for `skerry doctor` to give up the port of {bundle.name}.", file=sys.stderr)
     with kept_for_node(bundle.path, say_waiting), bundle.occupy(), ExitStack() as stack:
-        return uvloop.run(main(stack))
+        return uvloop.run(main(stack), loop_factory=_Loop)
 
 
 class Daemon:
@@ -131,12 +139,14 @@ class Daemon:
             emit=self.emit,
             is_genuine=lambda order: is_signed(order, _observers_generation(transport.generations)),
             is_for_this_run=lambda order: is_signed(order, FIRST_GENERATION),
+            buy=partial(bought, plan),
+            admission=bundle.settings.admission,
             provisioned_unix_s=written_unix_s,
             task=self.task,
         )
         site = Site(plan, index, host)
         self.site: Site = site
-        site.order.readiness = lambda: self.trainer.status.readiness if self.trainer.status.steps else "untrained"
+        site.order.readiness = lambda: self.trainer.status.readiness if self.trainer.has_trained else "untrained"
         if bundle.settings.salvages:  # it has no steps to gain by waiting for a slower clock
             site.clock.is_untrained = lambda: False
         self.site_model: SiteModel | None = None
@@ -147,6 +157,8 @@ class Daemon:
             bundle, site.peers, site.account, host.random, self.trainer.record_failure, site.finished
         )
         site.route(PullParent, self.parent.answer)
+        self._current = CurrentModel(site, folder, self._status_writer.earlier_current_bytes)
+        site.route(Pull, self._current.answer)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()
         stack.callback(self._status_writer.post)
@@ -164,7 +176,7 @@ class Daemon:
         site = replace(
             site, waiting=(*unread, *self._learner.waiting.values(), *site.waiting), site_model=self.site_model
         )
-        return self._status_writer.renew(site, self.trainer.status, running=running)
+        return self._status_writer.renew(self._current.added_to(site), self.trainer.status, running=running)
 
     async def run(self, companion: Companion) -> None:
         told_to_stop = asyncio.Event()
@@ -208,26 +220,30 @@ class Daemon:
 
     async def _train_and_gossip(self) -> None:
         await self.site.caught_up.wait()
-        await asyncio.gather(self._gossip_relay.run(), self._keep_trainer_in_time())
+        gossiping = [] if self.bundle.is_associate else [self._gossip_relay.run()]
+        await asyncio.gather(*gossiping, self._keep_trainer_in_time())
 
     async def _keep_trainer_in_time(self) -> None:
         while True:
-            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s)
+            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s, self.site.peers.is_paused)
             await change(self.site.clock.moved)
 
     async def _announce_end(self) -> None:
         await self.site.ended.wait()
+        self._current.clear_away()
         self.trainer.dismissed |= not self.site.manifest
         self.trainer.announce(messages.Finished() if self.site.manifest else messages.Failed(NO_MODEL, NO_MODEL_STATUS))
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():
-            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s)
+            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s, self.site.peers.is_paused)
             self._status_writer.note_progress(self.trainer.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
         if question == MODEL and peer == OBSERVER:
             return await rounded_model(self.bundle, self.site.account.ledger)
+        if question.topic.startswith(CURRENT_PREFIX) and peer == OBSERVER:
+            return await self._current.offer(question.topic.removeprefix(CURRENT_PREFIX))
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:

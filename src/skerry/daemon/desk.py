@@ -19,16 +19,16 @@ from skerry.formats.class_shares import Present
 from skerry.formats.plan import Plan
 from skerry.formats.visits import Lineage
 from skerry.linux import release_freed_memory
-from skerry.merge.align.trainer_port import Correct, Errand, Load, Offer, Pass, Read
+from skerry.merge.align.dialogue import Correct, Errand, Load, Offer, Pass, Read
+from skerry.merge.align.whole.kinds import Kinds
+from skerry.merge.align.whole.part_view import PartView
+from skerry.merge.align.whole.parts import joined, parts_of, unwrapped, wrapped
+from skerry.merge.align.whole.states import State
+from skerry.merge.align.whole.steering import Reading, Steering, steer
+from skerry.merge.align.whole.views import View
+from skerry.merge.align.whole.wire import Damaged
 from skerry.merge.desk import Told, ViewName
 from skerry.tensors.files import StoredState
-from skerry.whole.kinds import Kinds
-from skerry.whole.part_view import PartView
-from skerry.whole.parts import joined, parts_of, unwrapped, wrapped
-from skerry.whole.states import State
-from skerry.whole.steering import Reading, Steering, steer
-from skerry.whole.views import View
-from skerry.whole.wire import Damaged
 
 PARTS_A_LOAD = 8  # so that no message to the trainer holds up the event loop
 DISK_PAUSE_S = 5.0

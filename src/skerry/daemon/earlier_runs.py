@@ -5,6 +5,7 @@ run's cell, so it abstains from every vote and keeps nothing. The bytes are char
 """
 
 import asyncio
+import math
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -52,6 +53,10 @@ async def _receive(piece_db: Path, stamp: str, status_path: Path, peer: int, pay
             answer = FINISHED
         case m.Join() | m.Witness() | m.Prepare() | m.Accept():
             answer = m.Vote(False, 0, {})
+        case m.Finish():
+            answer = m.FinishReply(math.inf, None, phase="finished")
+        case m.Trade():
+            answer = m.Trade(request.held)  # it needs no more orders
         case m.AskOpinion():
             answer = m.Opinion(None, overdue=False, holding=False)
         case m.Keep():

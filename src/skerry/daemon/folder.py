@@ -24,6 +24,7 @@ class StateFolder:
         self.initial = path / "initial.safetensors"
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.views = path / "views"  # of the model, during whole passes
+        self.current = path / "current.safetensors"  # the newest model of the passes, likewise
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
         self.rows = path / ROWS_FILE  # which are withheld

@@ -7,7 +7,7 @@ from random import Random
 
 from skerry.cell.run_task import RunTask
 from skerry.formats.events import Emit
-from skerry.formats.messages import Order
+from skerry.formats.orders import Order, Purchase, Terms
 from skerry.merge.learner import Learner, Offload
 from skerry.net.transport import Transport
 from skerry.storage.disk import Disk
@@ -27,5 +27,7 @@ class Host:
         False
     )  # checks an order's signature, and that its key is not retired
     is_for_this_run: Callable[[Order], bool] = lambda _: True  # only the signature
+    buy: Callable[[Terms], Purchase] = lambda _: Purchase()  # plans what an extension adds
+    admission: tuple[Order, ...] = ()  # from the bundle of a site that was admitted
     provisioned_unix_s: float = -math.inf  # no right clock says an earlier time
     task: RunTask = field(default_factory=RunTask)  # the host keeps its own version current, and its trainer to it

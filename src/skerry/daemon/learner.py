@@ -1,6 +1,7 @@
 """The merge's view of a real site: it contributes a checkpoint, and the fleet's models go into the bundle."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
 from statistics import median_low
@@ -8,12 +9,14 @@ from statistics import median_low
 from skerry.daemon.checkpoints import WRITE_FAILED, Checkpoint, Checkpoints
 from skerry.daemon.desk import SiteDesk
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.inspection import noted_ranges
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
 from skerry.errors import BadInput
 from skerry.fleet.bundle import PLAN_FILE, Bundle, file_digest
 from skerry.formats.events import Emit
+from skerry.formats.lineage import Form
 from skerry.formats.manifest import STILL_TO_ALIGN, Flaw, Manifest
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import SitePlan
@@ -21,7 +24,7 @@ from skerry.formats.ranges import UNSUITED
 from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
-from skerry.merge.decide import UNREACHABLE
+from skerry.merge.average.decide import UNREACHABLE
 from skerry.merge.learner import Gossiped, NothingToContribute, Trained
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.storage.patience import FIRST_PAUSE_S, LONGEST_PAUSE_S, patiently_in_thread
@@ -71,8 +74,12 @@ class FolderLearner:
         checkpoint = await self._last_checkpoint()
         if checkpoint is None and trainer.status.problem == (reason := self._bundle.plan.training.too_few_rows):
             raise NothingToContribute(reason)
-        if checkpoint is None or checkpoint.label.steps == 0:
-            raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
+        if checkpoint is None or not (checkpoint.label.steps or self._bundle.plan.training.is_skipped):
+            why = _why_untrained(trainer.status)
+            ranges = await asyncio.to_thread(noted_ranges, self._bundle) if why == UNSUITED else None
+            raise NothingToContribute(
+                f"it had no checkpoint at the cutoff: {why}", ranges.refused_rows if ranges else 0
+            )
         label = checkpoint.label
         if label.refused not in (None, label.doubted):
             raise NothingToContribute(label.refused)
@@ -100,13 +107,17 @@ class FolderLearner:
                 return Gossiped(met, share if label.age is None else label.age, gone)
         return Gossiped(gone=gone)
 
+    async def stake(self) -> Meeting:
+        while not (stake := self._trainer.stake):
+            await self._trainer.wait_for(lambda: bool(self._trainer.stake), None)
+        return stake
+
     async def inherited(self) -> dict[int, int]:
-        listed = dict[str, int]()
+        listed, names = dict[str, int](), [site.name for site in (*self._bundle.plan.sites, *await self._left_out())]
         with suppress(OSError, BadInput):
             path = await patiently_in_thread(self._bundle.readable_parent)
             if manifest := await patiently_in_thread(lambda: read_manifest(path)) if path else None:
-                listed = weights_in(manifest)
-        names = [site.name for site in (*self._bundle.plan.sites, *await self._left_out())]
+                listed = weights_in(manifest, names)
         return {index: listed[name] for index, name in enumerate(names) if name in listed}
 
     async def _left_out(self) -> list[SitePlan]:
@@ -173,6 +184,14 @@ class FolderLearner:
     def desk(self) -> SiteDesk:
         return SiteDesk(self._bundle.plan, self._folder, self._trainer, lambda: self._average_digest)
 
+    async def new_refusal(self, rows: int) -> int:
+        trainer = self._trainer
+        while True:
+            state = trainer.status.state
+            if (ranges := await asyncio.to_thread(noted_ranges, self._bundle)) and ranges.refused_rows != rows:
+                return ranges.refused_rows
+            await trainer.wait_for(lambda: trainer.status.state != state, None)  # noqa: B023
+
     async def new_bar(self, is_barred: bool) -> bool:
         await self._trainer.wait_for(lambda: self._trainer.status.is_barred == (not is_barred), None)
         return not is_barred
@@ -202,15 +221,17 @@ class FolderLearner:
         )
 
 
-def weights_in(manifest: Manifest) -> dict[str, int]:
+def weights_in(manifest: Manifest, roster: Iterable[str] = ()) -> dict[str, int]:
     """Of the sites that have shaped a model. One that only shaped its correction counts as a typical site.
 
-    Before `absent` was recorded, a seal that kept its average for absent sites did not say for which.
+    Before `absent` was recorded, nothing showed whose gossip had reached the others. So any site of the roster counts.
     """
     listed = {entry.site: entry.weight for entry in manifest.contributors}
     gone = {site for each in manifest.corrections for site in each.shaped_by} - listed.keys()
     if manifest.absent is None and manifest.cut_short == UNCOVERED:
         gone |= {entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE}
+    if manifest.absent is None and manifest.form == Form() and not manifest.scorecard:  # of 0.8.0 or earlier
+        gone |= {*roster} - {*listed, *(entry.site for entry in manifest.excluded if entry.reason != UNREACHABLE)}
     absent, typical = manifest.absent or {}, median_low(listed.values())
     return listed | absent | {site: max(typical, absent.get(site, 0)) for site in gone}
 

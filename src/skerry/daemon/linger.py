@@ -16,6 +16,7 @@ import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.formats.messages import Hello, Standing
 from skerry.formats.status import Waiting
 from skerry.storage.disk import Disk
 from skerry.waiting import change, now, race, until
@@ -33,11 +34,17 @@ class Linger:
         self._stays_for: str | None = None  # set while only the untold keep the site here
 
     def waiting(self) -> tuple[Waiting, ...]:
-        untold = self._context.names(self._untold())
+        untold = self._context.names(each for each in self._untold() if each < len(self._context.plan.sites))
         return (Waiting(self._stays_for, untold),) if self._stays_for and untold else ()
+
+    def delivered(self) -> tuple[str, ...]:
+        return self._context.names(sorted(site for site in self._told if site >= len(self._context.plan.sites)))
 
     async def with_model(self, last_served_at: Callable[[], float]) -> None:
         context, merge = self._context, self._context.plan.merge
+        if context.is_associate:  # it stays to tell its hosts, who would wait for it, and with rows also for `fetch`
+            await race(self._tell_hosts(), asyncio.sleep(merge.grace_s))
+            return await asyncio.sleep(merge.linger_s * context.plan.site(context.me).has_rows)
 
         async def stay() -> None:
             await context.peers.may_call_others.wait()  # or they would not know that it is there
@@ -65,6 +72,16 @@ class Linger:
 
         await race(stay(), self._keep_list(), self._keep_telling())
 
+    async def _tell_hosts(self) -> None:
+        context, peers = self._context, self._context.peers
+
+        async def tell(host: int) -> None:
+            retries = context.backoff(0.25)
+            while not await peers.try_ask(host, Hello(peers.standing), Standing, Purpose.UPKEEP):
+                await retries.sleep()
+
+        await asyncio.gather(*map(tell, context.topology.hosts(context.me)))
+
     async def _give_notice(self) -> None:
         context, peers = self._context, self._context.peers
         fellows = [] if peers.is_cell_leaving else [site for site in context.members if site != context.me]
@@ -79,12 +96,15 @@ class Linger:
 
     def _untold(self) -> list[int]:
         """A neighbour that was told, and has lost its disk since, says so when it starts."""
-        context, standings = self._context, self._context.peers.standings
+        standings = self._context.peers.standings
         return [
-            peer
-            for peer in context.topology.neighbours(context.me)
-            if not (standings[peer].sealed if peer in standings else peer in self._told)
+            each for each in self._owed() if not (standings[each].sealed if each in standings else each in self._told)
         ]
+
+    def _owed(self) -> list[int]:
+        context, directory = self._context, self._context.peers.directory
+        hosted = [each for each in directory.hosted_by(context.me) if directory[each].role != "relays"]
+        return [] if context.is_associate else [*context.topology.neighbours(context.me), *hosted]
 
     async def _keep_telling(self) -> None:
         """A notice may be lost. Neighbours that are down get theirs with each probe."""
@@ -99,7 +119,7 @@ class Linger:
         (stored,) = await self._control_db.get([KEY])
         self._told = msgspec.msgpack.decode(stored, type=set[int]) if stored else set()
         while True:
-            told = set(context.topology.neighbours(context.me)).difference(self._untold())
+            told = set(self._owed()).difference(self._untold())
             if told == self._told:
                 await change(context.peers.changed)
                 continue

@@ -23,7 +23,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_address
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
-from skerry.formats.status import Phase, as_ordered
+from skerry.formats.status import Outcome, Phase, as_ordered
 from skerry.net.packets import IP_HEADER_BYTES, TCP_HEADER_BYTES
 from skerry.net.sockets.kernel import counters, ip_version, plain_address
 from skerry.storage.records import Record
@@ -85,7 +85,7 @@ class _Server(ThreadingWSGIServer):
         if not self._bundle.settings.meters_scrapes or _is_local(client_address[0], request.getsockname()[0]):
             return True
         self._metered.add(request)
-        budget_bytes = self._bundle.plan.sites[self._bundle.index].budget_bytes
+        budget_bytes = self._bundle.plan.site(self._bundle.index).budget_bytes
         needed_bytes = MOST_SCRAPE_BYTES * len(self._metered) + (1 - SCRAPES_SHARE) * STRANGERS_SHARE * budget_bytes
         if not (is_paid := self._meter.affords(round(needed_bytes), Purpose.STRANGERS, bulk=False)):
             self._loop.call_soon_threadsafe(self._spent.set)
@@ -148,6 +148,7 @@ class SiteCollector(Collector):
                 "When the run should be over, on the same clock",
                 as_ordered(self._plan, [site]).duration_s,
             ),
+            ("paused", "1 from `skerry pause` until `skerry resume`", site.is_paused),
             ("clock_error_seconds", "How far this machine's clock is ahead of its cell's", site.clock_error_s),
             ("budget_bytes", "The most that this site may send", site.budget_bytes),
             ("spent_bytes", "Charged to the budget, over all of the site's incarnations", site.bytes_spent),
@@ -180,7 +181,7 @@ class SiteCollector(Collector):
         for name, current, states in (
             ("phase", site.phase, get_args(Phase)),
             ("trainer", trainer.state, get_args(TrainerState)),
-            ("outcome", site.outcome, ("unknown", "contributed", "excluded")),
+            ("outcome", site.outcome, get_args(Outcome)),
         ):
             flags = GaugeMetricFamily(f"skerry_{name}", "1 for the current state", labels=[*labels, "state"])
             for state in states:

@@ -55,13 +55,13 @@ def stock_of(bundle: Bundle, spare_bytes: int) -> ParentStock:
 
 def planned_spare_bytes(plan: Plan, site: int) -> int:
     """How much of the parent a site can send, if it has spent nothing yet."""
-    ledger = Ledger(plan.budget, plan.sites[site].budget_bytes)
+    ledger = Ledger(plan.budget, plan.site(site).budget_bytes)
     return _most(plan, site, lambda size: ledger.affords(round(billed_bytes(plan, size)), Purpose.GOSSIP, bulk=True))
 
 
 def _most(plan: Plan, site: int, spares: Callable[[int], bool]) -> int:
     """The last part leaves as much again."""
-    too_much = bisect.bisect_left(range(plan.sites[site].budget_bytes), True, key=lambda size: not spares(size))
+    too_much = bisect.bisect_left(range(plan.site(site).budget_bytes), True, key=lambda size: not spares(size))
     return too_much - LEAST_PART_BYTES if too_much > 2 * LEAST_PART_BYTES else 0
 
 
@@ -127,7 +127,7 @@ class ParentModel:
         self._promised = {asker: each for asker, each in self._promised.items() if each[1] > now()}
         ahead = takewhile(lambda asker: asker != peer, self._promised)
         ahead_bytes = sum(self._promised[asker][0] for asker in ahead)
-        rate_bytes_s = min(plan.sites[self._bundle.index].up_bytes_s, plan.sites[peer].down_bytes_s)
+        rate_bytes_s = min(plan.site(self._bundle.index).up_bytes_s, self._peers.directory[peer].down_bytes_s)
         if ahead_bytes and not self._spares(ahead_bytes + 2 * size):
             return min(ahead_bytes / rate_bytes_s, LONGEST_WAIT * plan.link.patience_s)
         while not self._spares(2 * size):

@@ -34,9 +34,12 @@ class RoundedModel(Struct, frozen=True, array_like=True):
     pieces: list[bytes]
 
     def decode(self, layout: Layout, initial: State) -> State:
-        codec = Codec(layout, self.bits, len(self.pieces))
-        totals = [codec.add_sums(i, [codec.add_parts(i, [piece], [1])], 1) for i, piece in enumerate(self.pieces)]
-        return codec.assemble(totals, 1, initial)
+        return assembled(Codec(layout, self.bits, len(self.pieces)), self.pieces, initial)
+
+
+def assembled(codec: Codec, pieces: list[bytes], initial: State) -> State:
+    totals = [codec.add_sums(i, [codec.add_parts(i, [piece], [1])], 1) for i, piece in enumerate(pieces)]
+    return codec.assemble(totals, 1, initial)
 
 
 async def rounded_model(bundle: Bundle, ledger: Ledger) -> bytes:

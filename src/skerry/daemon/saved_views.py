@@ -6,9 +6,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
-from skerry.whole.part_view import PartView
-from skerry.whole.parts import Part, unwrapped, wrapped
-from skerry.whole.wire import Damaged
+from skerry.merge.align.whole.part_view import PartView
+from skerry.merge.align.whole.parts import Part, unwrapped, wrapped
+from skerry.merge.align.whole.wire import Damaged
 
 T = TypeVar("T")
 

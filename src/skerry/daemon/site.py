@@ -13,6 +13,8 @@ from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
+from skerry.cell.order_log import OrderLog
+from skerry.cell.steering import Steering
 from skerry.cell.task_news import TaskNews
 from skerry.cell.voter import Voter
 from skerry.daemon.host import Host
@@ -21,12 +23,15 @@ from skerry.daemon.router import Router
 from skerry.errors import NoModel
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Exclusion, Manifest
-from skerry.formats.messages import Request
+from skerry.formats.messages import Request, Stake
+from skerry.formats.orders import Admit
 from skerry.formats.plan import Plan
-from skerry.formats.status import Phase, SiteStatus, Waiting
+from skerry.formats.status import Outcome, Phase, SiteStatus, Waiting
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.merge import Merge
 from skerry.net.peers import Peers
+from skerry.planning.serving import serving_bytes
+from skerry.stopwatch import stopping_timers
 from skerry.waiting import Background, change, now, race, until
 
 TRANCHE_DELAY_S = 0.3  # of queues and syncing, on top of the round trips
@@ -37,17 +42,20 @@ ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its 
 OWN_MARGINS = 16  # what a site keeps for its own restarts, unless a neighbour is late. A lost disk takes up to three
 
 REDIAL = "a pause before it calls again, as its calls kept failing"
+RESUME = "`skerry resume`, as the run is paused"
 SPENT = "a new run, as its budget is spent"
 NO_MODEL = "every site was excluded, so there is no model; each site's log says why"
+
+STAKE_PATIENCES = 16
 
 
 class Site:
     def __init__(self, plan: Plan, index: int, host: Host) -> None:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
-        lead_bytes = plan.sites[index].up_bytes_s * (2 * plan.link.round_trip_s + TRANCHE_DELAY_S)
+        lead_bytes = plan.site(index).up_bytes_s * (2 * plan.link.round_trip_s + TRANCHE_DELAY_S)
         bills_both, visits = plan.link.billing == "both", bool(plan.align and plan.align.visits)
-        ledger = Ledger(plan.budget, plan.sites[index].budget_bytes, lead_bytes, bills_both=bills_both, visits=visits)
+        ledger = Ledger(plan.budget, plan.site(index).budget_bytes, lead_bytes, bills_both=bills_both, visits=visits)
         self.account = Account(ledger, host.control_db, host.emit)
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
@@ -58,8 +66,10 @@ class Site:
         )
         self._task_news = TaskNews(self._context, host.control_db)
         self._voter = Voter(self._context, host.control_db, self.clock)
-        self._member = Member(self._context, self._voter, self.clock)
-        self.order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
+        self.orders = OrderLog(self._context, host.control_db, host.is_genuine, host.is_for_this_run)
+        self._member = Member(self._context, self._voter, self.clock, self.orders)
+        self.order = FinishOrder(self._context, self.clock, host.control_db, self.orders)
+        self._steering = Steering(self._context, self.clock, self.orders, host.buy)
         self.clock.is_untrained = lambda: self.order.readiness() == "untrained"
         self._merge = Merge(
             self._context,
@@ -76,9 +86,10 @@ class Site:
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._restarts = Restarts(plan, index, host.control_db, host.wall_clock, host.emit)
         self._linger = Linger(self._context, host.control_db)
-        self._router = Router(self._context, self._voter, self._member, self._merge, self.order)
+        self._router = Router(self._context, self._voter, self._member, self._merge, self.orders, self.order)
+        self.orders.follow(self._note_admissions)
         self.align = self._merge.align
-        self.route = self._router.route
+        self.route, self._router.phase = self._router.route, self._phase
         self.caught_up = self._member.caught_up
         self.finished = asyncio.Event()
         self.ended = asyncio.Event()  # with a model, or without
@@ -86,14 +97,17 @@ class Site:
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.account.open(), self._voter.open(), self.order.open(self._host.is_for_this_run))
-        await asyncio.gather(self._merge.open(), self._prepaid.open(), self._task_news.open())
+        await asyncio.gather(self.account.open(), self.orders.open(self._host.admission))
+        await self._voter.open()
+        await asyncio.gather(self._merge.open(), self._prepaid.open(), self._task_news.open(), self.order.open())
         self._host.emit("started")
         try:
             await self._restarts.pause(self.account.ledger)
             self._tasks.spawn(self.account.keep_reserving(self._context.disk_backoff(0.25)))
             await self._host.transport.start(self.account, self._router.receive)
-            await race(self._live(), self._tasks.failure())
+            self._tasks.spawn(self._steering.run())
+            with stopping_timers():
+                await race(self._live(), self._tasks.failure())
         finally:
             self._tasks.stop()
             await self._host.transport.close()
@@ -103,7 +117,7 @@ class Site:
 
     def recorded_bytes(self, member: int) -> int | None:
         """The most that a member of this cell has said that it may have sent."""
-        is_known = self.caught_up.is_set() and member in self._context.members
+        is_known = self.caught_up.is_set() and member in self._voter.slots()
         return self._voter.memory.ceilings.get(member, 0) if is_known else None
 
     def status(self) -> SiteStatus:
@@ -114,11 +128,11 @@ class Site:
             phase=self._phase(),
             elapsed_s=self.clock.elapsed_s(),
             clock_error_s=self.clock.error_s(),
-            budget_bytes=self.plan.sites[self.index].budget_bytes,
+            budget_bytes=self.account.ledger.budget_bytes,
             bytes_spent=ledger.used,
             bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in ledger.by_purpose().items()},
             saved=self._commit.store.saved,
-            outcome="excluded" if excluded else "contributed" if decision else "unknown",
+            outcome="excluded" if excluded else "contributed" if decision else self._outcome_of_associate(),
             reason=decision.reason if isinstance(decision, Exclusion) else None,
             pieces_held=self._commit.pieces_held(),
             pieces=self.plan.merge.pieces,
@@ -133,8 +147,32 @@ class Site:
             no_gain=bool(self.manifest and self.manifest.has_no_gain),
             keeps_parent=bool(self.manifest and self.manifest.keeps_parent),
             task=self._host.task.own_digest,
+            delivered=self._linger.delivered(),
             run_task=self._host.task.digest,
+            is_paused=self.peers.is_paused,
+            paused_s=self.clock.since_start_s() - self.clock.elapsed_s() if self.clock.terms.pauses else 0.0,
+            extended_s=self.clock.terms.by_s,
         )
+
+    async def _tell_stake(self) -> None:
+        """Again and again during the passes, since a member forgets it in a restart."""
+        peers, stake = self.peers, Stake(await self._host.learner.stake())
+        await self.caught_up.wait()
+        peers.stakes[self._context.me] = stake.rows
+        while not peers.standing.sealed:
+            peers.tell(self._context.members, stake, Purpose.UPKEEP)
+            await asyncio.sleep(STAKE_PATIENCES * self._context.patience_s)
+            await until(lambda: peers.averaged or peers.standing.averaged, peers.changed)
+
+    def _note_admissions(self) -> None:
+        for admission in self.orders.deeds(Admit):
+            if admission.index not in self.peers.directory:
+                self.peers.directory[admission.index] = admission.site
+                self._host.transport.admit(admission)
+                if self.caught_up.is_set():  # or every start would log it again
+                    self._host.emit("admitted", name=admission.site.name, role=admission.site.role)
+        if not self._context.is_associate:
+            self.account.ledger.serving_bytes = serving_bytes(self.plan, len(self._context.associates()))
 
     async def _answer_itself(self, peer: int, request: Request) -> object:
         return await self._router.answer(peer, request)
@@ -143,11 +181,14 @@ class Site:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
         self._tasks.spawn(self.order.keep_spreading())
         self._tasks.spawn(self._task_news.run())
+        if self._context.me in self._context.associates("trains"):
+            self._tasks.spawn(self._tell_stake())
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())
         self._tasks.spawn(self._prepaid.keep_drawing(self._context.patience_s / 4, self._context.disk_backoff(0.25)))
-        self._tasks.spawn(self._watch_own_link())
+        if not self._context.is_associate:
+            self._tasks.spawn(self._watch_own_link())
         self.manifest = await self._merge.run()
         self.account.ledger.finish()
         standing = msgspec.structs.replace(self.peers.standing, averaged=True, sealed=True)
@@ -156,7 +197,8 @@ class Site:
         if not self.manifest:
             await self._linger.without_model()
             raise NoModel(NO_MODEL)
-        self._tasks.spawn(self._provide_for_latecomers())
+        if not self._context.is_associate:
+            self._tasks.spawn(self._provide_for_latecomers())
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
@@ -230,13 +272,20 @@ class Site:
                     looks.reset()
             previous, logged = waiting, lasting
 
+    def _outcome_of_associate(self) -> Outcome:
+        if not (self.manifest and self._context.is_associate):
+            return "unknown"
+        return "shaped" if self._context.name(self.index) in self.manifest.shaped_by else "received"
+
     def _phase(self) -> Phase:
         if self.finished.is_set():
             return "finished"
-        if self._commit.begun.is_set() or self._commit.pieces_held():
+        if self.plan.site(self.index).has_rows and (self._commit.begun.is_set() or self._commit.pieces_held()):
             return self._merge.phase()
         if not self.caught_up.is_set():
             return "catching_up"
+        if self._context.is_associate:
+            return "waiting_for_model"
         return "training" if self.clock.elapsed_s() >= 0 else "waiting_for_start"
 
     def _waiting(self) -> tuple[Waiting, ...]:
@@ -244,6 +293,8 @@ class Site:
             return (Waiting(PAUSE, ()),)
         if self.peers.standing.sealed:
             return self._linger.waiting()
+        if self.peers.is_paused:
+            return (Waiting(RESUME, ()),)
         if self.account.cannot_count():
             return (Waiting("its own disk, to count what it sends", ()),)
         if self.account.cannot_receive:

@@ -31,6 +31,7 @@ class StatusWriter:
         self._folder = StateFolder(bundle.state_dir)
         earlier = read_snapshot(bundle.status_path, bundle.stamp)
         self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
+        self.earlier_current_bytes = earlier.site.current_bytes if earlier else 0
         self._history = list(earlier.history) if earlier else []
         self._milestones = dict(earlier.milestones) if earlier else {}
         self._score: dict[str, Any] | None = None

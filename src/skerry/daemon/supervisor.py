@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -53,6 +54,8 @@ class Supervisor:
     waits_for_data: bool
 
     async def run(self, daemon: Daemon) -> None:
+        if not daemon.bundle.has_rows:
+            return await self._derive_initial_weights(daemon)
         await race(self._keep_training(daemon), daemon.site.finished.wait())
         await daemon.site.finished.wait()
         if daemon.task.is_stale:  # its scores would be of another task
@@ -62,6 +65,15 @@ class Supervisor:
         daemon.snapshot()  # which logs the score
         if daemon.bundle.plan.training.personalise:
             await self._personalise(daemon)
+
+    async def _derive_initial_weights(self, daemon: Daemon) -> None:
+        """The result arrives as a change from them. That is all that a site without rows needs its task for."""
+        await daemon.parent.is_here.wait()
+        if not daemon.folder.joined.exists():
+            if (failure := await self.worker("initial", daemon.bundle)) and failure.cause == "task":
+                raise QuotingError(failure.detail, failure.problem)
+            with suppress(OSError):  # from now on, the daemon derives them whenever they are missing
+                daemon.folder.joined.touch()
 
     async def _personalise(self, daemon: Daemon) -> None:
         try:

@@ -9,7 +9,8 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import TrainerStatus
-from skerry.merge.align.trainer_port import Offer, Order
+from skerry.formats.traces import Meeting
+from skerry.merge.align.dialogue import Offer, Order
 
 LINK_VERSION = zlib.crc32(metadata.version("skerry").encode())  # so that no daemon outlives an upgrade unnoticed
 LENGTH = struct.Struct("!Q")
@@ -28,6 +29,7 @@ class Report(Struct, tag=True):
     """Sent at every change of state, and often enough in between to show that the trainer is alive."""
 
     status: TrainerStatus
+    stake: Meeting | None = None  # of an admitted site
 
 
 class Event(Struct, tag=True):
@@ -51,6 +53,7 @@ class Clock(Struct, tag=True):
 
     start_monotonic_s: float
     cutoff_s: float  # the plan's, or an earlier one that was ordered
+    is_paused: bool = False
 
 
 class Turn(Struct, tag=True):

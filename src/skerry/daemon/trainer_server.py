@@ -23,8 +23,10 @@ from skerry.errors import RunFailed
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.task_version import task_problem
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
-from skerry.merge.align.trainer_port import Errand, Offer, TrainerPort
+from skerry.merge.align.dialogue import Errand, Offer
+from skerry.merge.align.turns.trainer_port import TrainerPort
 from skerry.waiting import AwakeClock, Signal, change, until
 
 ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
@@ -59,6 +61,7 @@ class TrainerServer:
         self.awake_s = AwakeClock(TICK_S, lambda: time.monotonic())  # a trainer sleeps with its machine
         self.has_process = False  # the supervisor runs one, and watches it
         self.is_idle = False  # the trainer's process has lately used no processor time
+        self.stake: Meeting | None = None
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
         self._answered: asyncio.Future[Offer | None] | None = None  # by the trainer's next offer
@@ -115,7 +118,8 @@ class TrainerServer:
 
     @property
     def has_trained(self) -> bool:
-        return self._status.steps > 0
+        is_under_way = self._status.state in ("training", "freezing", "aligning", "done")
+        return self._status.steps > 0 or (self._plan.training.is_skipped and is_under_way)
 
     @property
     def behind(self) -> bool:
@@ -126,10 +130,10 @@ class TrainerServer:
         self._standing[type(message)] = message
         self._send(message)
 
-    def set_clock(self, elapsed_s: float, cutoff_s: float) -> None:
-        clock = messages.Clock(time.monotonic() - elapsed_s, cutoff_s)
+    def set_clock(self, elapsed_s: float, cutoff_s: float, is_paused: bool = False) -> None:
+        clock = messages.Clock(time.monotonic() - elapsed_s, cutoff_s, is_paused)
         moved_s = abs(clock.start_monotonic_s - self._clock.start_monotonic_s)
-        if moved_s > CLOCK_TOLERANCE_S or cutoff_s != self._clock.cutoff_s:
+        if moved_s > CLOCK_TOLERANCE_S or (cutoff_s, is_paused) != (self._clock.cutoff_s, self._clock.is_paused):
             self._clock = clock
             self.announce(clock)
 
@@ -262,8 +266,8 @@ class TrainerServer:
     def _handle(self, message: messages.FromTrainer) -> None:
         self._heard_at_s = self.awake_s()
         match message:
-            case messages.Report(status):
-                self.is_idle = False
+            case messages.Report(status, stake):
+                self.is_idle, self.stake = False, stake
                 before = self._status  # which may be that of an earlier trainer
                 if status.state == "training" and status.steps > before.steps:
                     self._first_failed_at_s = math.inf

@@ -9,7 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from skerry.formats.scorecard import Suspect
-from skerry.whole.contradiction import FEWEST_MEMBERS, Fit, columns_of, contradicting, misfits
+from skerry.merge.align.contradiction import FEWEST_MEMBERS, Fit, columns_of, contradicting, misfits
 
 FEW = 0.12  # of the sites, which may all have one fault
 FAR_OUT = 1.5  # times the range of the other sites

@@ -41,6 +41,7 @@ from skerry.fleet.succession import is_restored_copy, make_way
 from skerry.fleet.task_folder import installed_digest, keep_only
 from skerry.formats.documents import Versioned, read_file, read_json
 from skerry.formats.migration import read_plan
+from skerry.formats.orders import Order
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.formats.target_range import TargetRange
 from skerry.formats.task_version import TaskVersion
@@ -121,6 +122,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     revision: int = 0  # see `TaskVersion`; 0 up to 0.12.0
     installed_task: str = ""  # the digest of the package that has the task, if that is a module's name
     meters_scrapes: bool = True  # those from other machines
+    admission: tuple[Order, ...] = ()  # of this site, which it brings to the others
     checksum: str | None = None  # None up to 0.9.0
 
     @property
@@ -156,7 +158,7 @@ class Bundle:
         self.settings = settings
         self.plan = plan
         self.index = settings.index
-        self.name = "observer" if self.index == OBSERVER else plan.sites[self.index].name
+        self.name = "observer" if self.index == OBSERVER else plan.site(self.index).name
         self.addresses = settings.addresses or read_json(path / ADDRESSES_FILE, list[tuple[str, int]], _COPY_AGAIN)
         self.data = settings.data
         self.task = str(path / settings.task) if settings.task.endswith(".py") else settings.task
@@ -187,6 +189,20 @@ class Bundle:
         if plan.digest != settings.plan:
             raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
         return cls(path, settings, plan)
+
+    @property
+    def is_associate(self) -> bool:
+        return self.index >= len(self.plan.sites)
+
+    @property
+    def has_rows(self) -> bool:
+        return self.index != OBSERVER and self.plan.site(self.index).has_rows
+
+    @property
+    def place(self) -> tuple[int, int]:
+        """Among the sites that have rows, and how many those are. An admitted site comes last."""
+        before = sum(site.has_rows for site in self.plan.everyone[: self.index]) if self.is_associate else self.index
+        return before, max(before + 1, len(self.plan.sites))
 
     def check_task(self) -> None:
         """Comes before the task is imported. Only once, since a later bundle may be copied in while a trainer runs."""

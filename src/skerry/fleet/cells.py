@@ -38,7 +38,10 @@ def rotated(sites: Sequence[int], turn: int) -> list[int]:
 
 
 class Topology:
-    """Cells are the rows of a grid. A site's neighbours are its row, and its counterparts in its column."""
+    """Cells are the rows of a grid. A site's neighbours are its row, and its counterparts in its column.
+
+    An index beyond the cells is an associate's. It stands beside a seat, and is no member's neighbour.
+    """
 
     def __init__(self, cells: Cells) -> None:
         self.cells = cells
@@ -46,10 +49,20 @@ class Topology:
         self._place = {site: (c, seat) for c, cell in enumerate(cells) for seat, site in enumerate(cell)}
 
     def cell_of(self, site: int) -> int:
-        return self._place[site][0]
+        return self._place_of(site)[0]
 
     def seat_of(self, site: int) -> int:
-        return self._place[site][1]
+        return self._place_of(site)[1]
+
+    def _place_of(self, site: int) -> tuple[int, int]:
+        if site in self._place or site < len(self._place):
+            return self._place[site]
+        seat, cell = divmod(site - len(self._place), len(self.cells))
+        return cell, seat % len(self.cells[cell])
+
+    def hosts(self, associate: int) -> list[int]:
+        """The members that tell it of the average and of the result."""
+        return rotated(self.members(associate), self.seat_of(associate))[:KEEPERS]
 
     def members(self, site: int) -> tuple[int, ...]:
         return self.cells[self.cell_of(site)]
@@ -57,7 +70,7 @@ class Topology:
     def neighbours(self, site: int) -> list[int]:
         seat = self.seat_of(site)
         counterparts = [cell[seat] for cell in self.cells if seat < len(cell)]
-        return [peer for peer in (*self.members(site), *counterparts) if peer != site]
+        return [peer for peer in dict.fromkeys([*self.members(site), *counterparts]) if peer != site]
 
     def keepers(self, site: int) -> list[int]:
         """The site's whole cell, in the order in which members are asked to keep its contribution.

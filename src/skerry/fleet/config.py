@@ -79,7 +79,7 @@ class RunTable(Table):
 
 
 class TrainingTable(Table):
-    steps: int | None = Field(None, ge=1)
+    steps: int | None = Field(None, ge=0)
     batch_size: int = Field(32, ge=1)
     init_from: Path | None = None
     least_rows: int | None = Field(None, ge=1)
@@ -105,6 +105,8 @@ class TrainingTable(Table):
     def _has_metric(self) -> Self:
         if self.better and not self.metric:
             raise ValueError("better needs metric, the name of the score")
+        if self.steps == 0 and not self.init_from:
+            raise ValueError("steps = 0 goes on from a trained model, so it needs init_from")
         return self
 
 
@@ -125,8 +127,6 @@ class LinkTable(Table):
 
 
 class GossipTable(Table):
-    # "whole" sends the core unrounded, so it buys far fewer exchanges. It is the control for "sketch", and of use
-    # only with bytes to spare, as a sketch's rounding costs nothing that was measured. See journal/sketch.md.
     method: Annotated[Literal["sketch", "whole", "none"], _lower] = "sketch"
     budget: BudgetAmount | None = None
     core: bool = True
@@ -172,6 +172,14 @@ class _FleetFile(Table):
     overlay: OverlayTable | None = None
     sites: SitesTable = SitesTable()
 
+    @model_validator(mode="after")
+    def _learns(self) -> Self:
+        unused = {"gossip.budget": self.gossip.budget, "merge.precision": self.merge.precision}
+        for key, is_set in (unused | {"merge.align": not self.merge.align}).items():
+            if is_set and self.training.steps == 0:
+                raise ValueError(f"{key}: with training.steps = 0, the passes are all that a run does. Delete it")
+        return self
+
 
 @dataclass(frozen=True)
 class Fleet:
@@ -184,9 +192,18 @@ class Fleet:
     gossip: GossipTable
     merge: MergeTable
     metrics: MetricsTable
-    sites: tuple[Site, ...]
+    sites: tuple[Site, ...]  # those that train
     states_overhead: bool  # if not, `link` has a VPN's for a roster that leaves this machine
     overlay: OverlayTable | None = None
+    associates: tuple[Site, ...] = ()  # the other rows of the roster
+
+    @property
+    def everyone(self) -> tuple[Site, ...]:
+        return *self.sites, *self.associates
+
+    @property
+    def prices(self) -> dict[str, units.Price]:
+        return {site.name: site.price for site in self.everyone if site.price}
 
 
 def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = None) -> Fleet:
@@ -206,6 +223,8 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
     listed = with_link_shares(folder / (file.sites.file or ""), listed, file.link.up_bytes_s, file.link.down_bytes_s)
     if unknown := sorted(set(training.keep_outliers) - {row.name for row in listed}):
         raise BadInput(f"{path}: training.keep_outliers: the fleet has no site called {unknown[0]}")
+    training_rows = [row for row in listed if row.role == "trains"]
+    training_rows = training_rows if sites is None else _sample(training_rows, sites, file.sites.file)
     roster = tuple(
         Site(
             name=row.name,
@@ -215,9 +234,13 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
             budget=row.budget or run.budget,
             up_bytes_s=row.up_bytes_s or file.link.up_bytes_s,
             down_bytes_s=row.down_bytes_s or file.link.down_bytes_s,
+            role=row.role,
+            price=row.price or file.link.price,
         )
-        for row in (listed if sites is None else _sample(listed, sites, file.sites.file))
+        for row in (*training_rows, *(row for row in listed if row.role != "trains" and sites is None))
     )
+    if len(currencies := {site.price.currency for site in roster if site.price}) > 1:
+        raise BadInput(f"{path}: the prices are in {' and '.join(map(repr, sorted(currencies)))}; use one currency")
     link, states_overhead = file.link, "packet_overhead_bytes" in file.link.model_fields_set
     if overlay := file.overlay:
         if any(row.address for row in listed):
@@ -226,13 +249,12 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
         link = link.model_copy(update={"packet_overhead_bytes": overhead_bytes})
     elif not states_overhead and any(row.address and not is_loopback(row.address[0]) for row in listed):
         link = link.model_copy(update={"packet_overhead_bytes": VPN_OVERHEAD_BYTES})
-    return Fleet(
-        path.absolute(), run, training, link, file.gossip, file.merge, file.metrics, roster, states_overhead, overlay
-    )
+    tables, count = (run, training, link, file.gossip, file.merge, file.metrics), len(training_rows)
+    return Fleet(path.absolute(), *tables, roster[:count], states_overhead, overlay, roster[count:])
 
 
 def with_budget(fleet: Fleet, budget: units.Budget) -> Fleet:
-    """The same budget at every site, whatever the roster says."""
+    """The same budget at every site that trains, whatever the roster says."""
     sites = tuple(replace(site, budget=budget) for site in fleet.sites)
     return replace(fleet, run=fleet.run.model_copy(update={"budget": budget}), sites=sites)
 
@@ -265,7 +287,10 @@ def _rows(path: Path, table: SitesTable, wanted: int | None) -> list[Row]:
     if table.count is not None:
         raise BadInput(f"{path}: sites: both file and count are given; keep one")
     rows = read_roster(path.parent / table.file)
-    _check_count(len(rows), str(path.parent / table.file))
+    place = str(path.parent / table.file) + ", counting only sites that train" * any(
+        row.role != "trains" for row in rows
+    )
+    _check_count(sum(row.role == "trains" for row in rows), place)
     return rows
 
 

@@ -17,13 +17,13 @@ from pydantic import Field, ValidationError
 
 from skerry.errors import BadInput
 from skerry.fleet.schema import Name, Rate, Table, from_text, parse_positive_budget, read_text, validate
-from skerry.fleet.units import Budget, format_address, list_names
-from skerry.formats.plan import UNMETERED_BYTES
+from skerry.fleet.units import Budget, Price, format_address, list_names, parse_price
+from skerry.formats.plan import UNMETERED_BYTES, SiteRole
 
 log = logging.getLogger(__name__)
 
 MOST_SITES = 5000
-_COLUMNS = ("name", "address", "region", "data", "budget", "up", "down", "terminal")
+_COLUMNS = ("name", "address", "region", "data", "budget", "up", "down", "terminal", "role", "price")
 
 Address = tuple[str, int]
 
@@ -37,6 +37,8 @@ class Site:
     budget: Budget
     up_bytes_s: float
     down_bytes_s: float
+    role: SiteRole = "trains"
+    price: Price | None = None
 
 
 def parse_address(text: str) -> Address:
@@ -64,6 +66,8 @@ class Row(Table):
     up_bytes_s: Rate | None = Field(None, alias="up")
     down_bytes_s: Rate | None = Field(None, alias="down")
     terminal: str = ""
+    role: Annotated[SiteRole, from_text(str.lower)] = "trains"
+    price: Annotated[Price, from_text(parse_price)] | None = None
 
 
 def read_roster(path: Path) -> list[Row]:

@@ -109,7 +109,7 @@ class TurnReport(Struct, frozen=True):
 
 
 class Course(Struct, frozen=True):
-    """Steers the turns, and travels with each hand-over. `merge/align/course.py` has its rules."""
+    """Steers the turns, and travels with each hand-over. `merge/align/turns/course.py` has its rules."""
 
     turns: int = 0  # that are done
     passes: int = 0
@@ -131,6 +131,7 @@ class Course(Struct, frozen=True):
     forgotten: float = 0.0
     compared: int = 0  # cells in those means, since the turns last widened
     is_idle: bool | UnsetType = UNSET  # whole passes have learned nothing. Unset, a baton has its earlier bytes
+    bought: tuple[int, int, int] | UnsetType = UNSET  # a site's passes by `skerry extend`, as laps and closing passes
 
 
 class Candidate(Struct, frozen=True, array_like=True):
@@ -189,3 +190,4 @@ class AlignStatus(Struct, frozen=True):
     cut_short: str | None = None
     retreats: int = 0  # of whole passes: to the average, for a lower rate
     is_idle: bool = False  # whole passes have learned nothing
+    more_passes: int = 0  # sketched ones, that `skerry extend` has added to the plan's

@@ -82,7 +82,7 @@ class AskFit(Message, frozen=True, tag=25):
 
 
 class Fitted(Message, frozen=True):
-    fit: bytes = b""  # the last that the peer has measured: see `whole.contradiction`
+    fit: bytes = b""  # the last that the peer has measured: see `merge.align.contradiction`
 
 
 class SliceName(NamedTuple):
@@ -91,7 +91,7 @@ class SliceName(NamedTuple):
     tag: int  # of the turn's baton
     round: Count
     slice: Count
-    lineage: bytes | None  # of the rounds before it: see `merge.align.log`. None asks for a round of any lineage
+    lineage: bytes | None  # of the rounds before it: see `merge.align.turns.log`. None asks for a round of any lineage
 
 
 class Result(Message, frozen=True):

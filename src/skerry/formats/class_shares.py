@@ -23,6 +23,7 @@ _ALL = 15
 _MAIN = struct.Struct("<HB")
 
 Present = tuple[tuple[int, float], ...]  # each class that absent sites have most of, and the share of it that is left
+Unrecorded = tuple[float, ...]  # rows of each class at sites outside the average, as shares of the contributors' rows
 
 
 class FleetMix(Struct, frozen=True, omit_defaults=True):

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType
 
-Method = Literal["sketch", "whole", "none"]
+Method = Literal["sketch", "whole", "none"]  # "whole" is taken for "sketch", which beat it: journal/sketch.md
 
 
 class GossipPlan(Struct, frozen=True):

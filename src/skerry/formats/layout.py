@@ -48,6 +48,7 @@ class Layout(Struct, frozen=True):
     probe: Probe | None = None
     form: Form | UnsetType = UNSET  # which the manifest records for the next run. Plans up to 0.8.0 have neither
     inherited: Inheritance | UnsetType = UNSET
+    zero_points: tuple[str, ...] | UnsetType = UNSET  # of quantised activations. Plans up to 0.14.0 list none
 
     @property
     def own_tensors(self) -> tuple[TensorSpec, ...]:

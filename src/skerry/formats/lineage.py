@@ -3,6 +3,7 @@
 These are stored in plans and manifests, whose checksums must hold. So a field may be added only with a default.
 """
 
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from msgspec import Struct
@@ -49,6 +50,24 @@ class Taught(Struct, frozen=True, omit_defaults=True):
     rows: tuple[int, ...] = ()
 
 
+class Ancestor(Struct, frozen=True, omit_defaults=True):
+    """One model in a chain of parents. The sites that shaped it are given as changes to those of the one before."""
+
+    run: str
+    model_digest: str = ""
+    joined: tuple[str, ...] = ()
+    left: tuple[str, ...] = ()
+    excluded: tuple[str, ...] = ()  # of which nothing shows whether their gossip reached the others
+    gap: str = ""  # why any other site may have shaped it too
+    is_unsealed: bool = False
+
+
+def shapers_in(chain: Iterable[Ancestor]) -> Iterator[tuple[Ancestor, frozenset[str]]]:
+    sites = frozenset[str]()
+    for each in chain:
+        yield each, (sites := sites.difference(each.left).union(each.joined))
+
+
 class Added(Struct, frozen=True):
     """The places of new features along one axis of a tensor. The parent's values fill the others, in their order."""
 
@@ -65,6 +84,7 @@ class Inheritance(Struct, frozen=True, omit_defaults=True):
     taught: Taught = Taught()
     has_quantities: bool = False  # its targets have shown that they are not
     lacks_scales: bool = False  # in plans up to 0.13.0: layers that it gives weights to train in raw units
+    ancestors: tuple[Ancestor, ...] = ()  # the parent comes last
 
     @property
     def is_same_model(self) -> bool:

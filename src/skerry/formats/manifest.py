@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, UNNAMED, FleetMix, decode_shares
-from skerry.formats.lineage import KNOWN_ROWS, Form, Taught
+from skerry.formats.lineage import KNOWN_ROWS, Ancestor, Form, Taught, shapers_in
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.task_version import TaskVersion
@@ -42,7 +42,7 @@ STILL_TO_ALIGN = Correction("", 0, 0, None, None)
 
 
 class Flaw(IntEnum):
-    """Of a site's weights, from the least to the worst. `merge.fitness` says when they are contributed."""
+    """Of a site's weights, from the least to the worst. `merge.average.fitness` says when they are contributed."""
 
     NONE = 0
     EARLIER_TASK = 1  # none of its steps were on the run's version of the task
@@ -75,6 +75,7 @@ class Exclusion(Struct, frozen=True, array_like=True, tag=1):
     site: int
     reason: str
     traced: int = 0  # in a run without a seal: the weight with which its gossip has shaped the average
+    refused_rows: int = 0  # all of its own, if the run's scales do not suit them
 
 
 Decision = Record | Exclusion
@@ -106,6 +107,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     task: str = ""  # the digest of the version by which the sites judged
     unheard: Unheard | None = None  # these two are as in the manifest
     keeps_parent: bool = False
+    admitted: dict[int, str] = {}  # the names of the associates that shaped those two models
 
     @property
     def site(self) -> int:
@@ -126,9 +128,10 @@ class Contributor(Struct, frozen=True):
     training: int = FULL_TRAINING
 
 
-class Excluded(Struct, frozen=True):
+class Excluded(Struct, frozen=True, omit_defaults=True):
     site: str
     reason: str
+    refused_rows: int = 0  # as in `Exclusion`
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -145,7 +148,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     excluded: tuple[Excluded, ...]
     corrections: tuple[Correction, ...] = ()  # the sealed one, or none; in version 2, all that the sites had added
     scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # the means and spreads that were folded into the average
-    stage: Literal["average", "final"] = "final"
+    stage: Literal["average", "current", "final"] = "final"  # no seal has judged a current one
     average_digest: str | None = None  # in a final model: the `model_digest` of the average
     cut_short: str | None = None  # why aligning ended before its time
     is_falling: bool = False  # more passes would have given a better model
@@ -165,6 +168,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     average_task: str = ""  # that of the average, if the task was mended afterwards
     unheard: Unheard | None = None  # only if it is more than the task's contract allows
     keeps_parent: bool = False  # no model of the run beat it, so the tensors are the run's initial ones
+    ancestors: tuple[Ancestor, ...] = ()  # the parent comes last. Recorded from 0.15.0 on
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -173,12 +177,31 @@ class Manifest(Struct, frozen=True, kw_only=True):
         return bool(self.judged_weight and self.is_average and not (self.cut_short or self.is_unjudged))
 
     @property
+    def shaped_by(self) -> tuple[str, ...]:
+        return self.corrections[0].shaped_by if self.corrections else ()
+
+    @property
     def is_average(self) -> bool:
         return not (self.corrections or self.keeps_parent)
 
     def sealed(self) -> "Manifest":
         unsealed = canonical_json(replace(self, seal=""))
         return replace(self, seal=blake3(unsealed).hexdigest())
+
+
+def ancestry(manifest: Manifest) -> tuple[Ancestor, ...]:
+    """The chain of its parents, and then the model itself."""
+    unrecorded = Ancestor(manifest.parent or "", gap="an earlier release did not record who shaped that parent")
+    chain = manifest.ancestors or (unrecorded,) * bool(manifest.parent)
+    before = [frozenset[str](), *(sites for _, sites in shapers_in(chain))][-1]
+    sites = {*(x.site for x in manifest.contributors), *(site for x in manifest.corrections for site in x.shaped_by)}
+    sites |= {site for site, weight in (manifest.absent or {}).items() if weight}
+    excluded = {each.site for each in manifest.excluded} - sites
+    sites, excluded = (set(), set()) if manifest.keeps_parent else (sites, excluded)
+    joined, left, unsure = (tuple(sorted(each)) for each in (sites - before, before - sites, excluded))
+    is_unsealed = manifest.stage == "current"
+    gap = "an unsealed model does not list the sites of its passes" * is_unsealed
+    return *chain, Ancestor(manifest.run, manifest.model_digest, joined, left, unsure, gap, is_unsealed)
 
 
 def contribution_digest(pieces: Iterable[bytes]) -> bytes:
@@ -246,8 +269,11 @@ def average_manifest(
             for r in records
         ),
         corrections=tuple(each for each, _ in Counter(r.correction for r in records if r.correction).most_common()),
-        excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
+        excluded=tuple(
+            Excluded(names[d.site], d.reason, d.refused_rows) for d in decisions if isinstance(d, Exclusion)
+        ),
         absent=traced if traced and plan.version >= MANIFEST_VERSION else None,
+        ancestors=plan.layout.inheritance.ancestors,
         unlike_parent=plan.layout.inheritance.unlike,
         form=plan.layout.form or Form(),
         class_mix=(mix := _class_mix(plan, records)),
@@ -291,7 +317,7 @@ def final_manifest(
     seal = seal or Seal(None)
 
     def described(chosen: Candidate, before: float | None = None, after: float | None = None) -> Correction:
-        names = tuple(plan.sites[site].name for site in chosen.shapers)
+        names = tuple(seal.admitted.get(site) or plan.sites[site].name for site in chosen.shapers)
         return Correction(chosen.digest.hex(), seal.passes, chosen.passes - chosen.undone, before, after, names)
 
     losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)

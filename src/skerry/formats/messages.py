@@ -8,14 +8,15 @@ from msgspec import Meta, Struct
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.align_messages import AlignRequest, Beginning
 from skerry.formats.manifest import FULL_TRAINING, Decision, Flaw, Record, Seal
+from skerry.formats.orders import Order, Seconds
 from skerry.formats.plan import OBSERVER
+from skerry.formats.status import Phase
 from skerry.formats.task_version import TaskVersion
-from skerry.formats.traces import Traces
+from skerry.formats.traces import Meeting, Traces
 from skerry.formats.visit_messages import Fetch, VisitRequest, Wanted
 from skerry.formats.withheld import Withheld
 
 Count = Annotated[int, Meta(ge=0)]
-Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 
 ORDERER = -3  # the observer's index when it brings an order, which a spent allowance for watching must not keep out
 OBSERVERS = OBSERVER, ORDERER
@@ -66,6 +67,7 @@ class Vote(Message, frozen=True):
     slot: Slot | None = None
     clock_unix_s: float | None = None
     memory: Memory | None = None
+    orders: tuple[Order, ...] = ()  # those that a joining site lacks
 
 
 class Standing(Message, frozen=True):
@@ -80,6 +82,7 @@ class Standing(Message, frozen=True):
     silent: tuple[Count, ...] = ()  # the few members of its cell that it cannot reach, which other cells need not try
     leaving: bool = False  # its cell may soon have no quorum
     task: TaskVersion | None = None  # the newest that it has heard of
+    orders: Count = 0  # the mark of those that it has
 
 
 class Hello(Message, frozen=True, tag=0):
@@ -90,6 +93,8 @@ class Hello(Message, frozen=True, tag=0):
 
 class Join(Message, frozen=True, tag=1):
     incarnation: Incarnation
+    held: tuple[Count, ...] = ()  # the ids of its orders
+    admission: tuple[Order, ...] = ()  # of a site that the voter may not know yet
 
 
 class Witness(Message, frozen=True, tag=2):
@@ -226,20 +231,15 @@ class PullParent(Message, frozen=True, tag=40):
     start: Annotated[int, Meta(ge=0, lt=1 << 50)]
 
 
-class Order(Message, frozen=True):
-    """The observer's order to end training at this time on the run's clock. The signature also covers the plan."""
+class Trade(Message, frozen=True, tag=26):
+    """Passes orders on. The answer is another `Trade`, with those that the sender lacks."""
 
-    cutoff_s: Seconds
-    certificate: bytes
-    signature: bytes
-    quick: bool = False  # and to close aligning at once
-    gives_up: bool = False  # and to seal without the passes that no trainer has written
-    excused: tuple[Count, ...] = ()  # the sites for which the passes do not wait, until they are back
-    number: Count = 0  # of the orders that were given while the passes waited
+    held: tuple[Count, ...] = ()  # the ids of all that the sender has
+    orders: tuple[Order, ...] = ()
 
 
 class Finish(Message, frozen=True, tag=22):
-    """Passes an order on. Without one, it only asks. Answered with `FinishReply`."""
+    """Passes on an order to finish. Without one, it only asks. Answered with `FinishReply`."""
 
     order: Order | None
     returned: tuple[Count, ...] = ()  # of the sites that it excuses
@@ -256,12 +256,14 @@ class FinishReply(Message, frozen=True):
     awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
     readiness: Readiness = "ready"
     is_holding: bool = False  # its passes wait for absent sites, or go at the pace of its slow link
-    has_order: bool = False
     absent: tuple[Count, ...] = ()  # those that it waits for, and those already excused
     number: Count = 0  # of its order
     is_stalled: bool = False  # its passes wait for a majority of the cells, or for trainers
     down: tuple[Count, ...] = ()  # the members that it cannot reach
     lacks_trainer: bool = False  # for whole passes that are not over
+    since_start_s: float = 0.0  # with the time of pauses. By its own clock, if it has not its cell's
+    phase: Phase = "training"
+    spent_bytes: Count = 0
 
 
 class Survey(Message, frozen=True, tag=12):
@@ -327,11 +329,24 @@ class Relayed(Message, frozen=True):
     assessment: Assessment = Assessment()
 
 
+def goes_on_in_a_pause(request: "Request") -> bool:
+    """Those that spread orders, that a site needs to start, and that an operator asks."""
+    return isinstance(request, Hello | Join | Witness | Trade | Finish | Inspect)
+
+
 def urgency_of(request: "Request") -> Urgency:
     if isinstance(request, Fetch):
         is_spare = request.wanted in (Wanted.STATES, Wanted.STEP)  # for a standby
         return Urgency.ADDING if request.is_urgent else Urgency.RESTORING if is_spare else Urgency.SPREADING
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
+
+
+class Stake(Message, frozen=True, tag=97):
+    rows: Meeting  # and classes, of an admitted site, which has no record
+
+
+class Refused(Message, frozen=True, tag=98):
+    rows: int  # all of the caller's, if the run's scales do not suit them. The answer is True
 
 
 Request = (
@@ -353,9 +368,12 @@ Request = (
     | PullParent
     | Survey
     | Barred
+    | Stake
+    | Refused
     | Assess
     | Relay
     | Finish
+    | Trade
     | AlignRequest
     | VisitRequest
 )

@@ -4,7 +4,7 @@ from typing import Literal
 
 from blake3 import blake3
 from msgspec import UNSET, Struct, UnsetType, json
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from skerry.formats.align import AlignPlan
 from skerry.formats.gossip import GossipPlan
@@ -16,12 +16,13 @@ from skerry.formats.visits import VisitPlan
 
 PLAN_VERSION = 3
 FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
-OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
+OBSERVER = -1  # the observer's index; a site's is its place in `Plan.everyone`
 LEAST_OBSERVER_BYTES = 20_000  # for a few looks and a summary, which cost a poor site no less
 UNMETERED_BYTES = 10**15  # stands for the budget of a site that has no cap. No link could spend a part of it
 
 Withhold = Literal["blocks", "groups", "rows"]  # how the rows that steer and judge are kept apart
 Kind = Literal["classes", "flags", "quantities"]  # of a task's targets
+SiteRole = Literal["trains", "receives", "relays"]
 
 
 class SitePlan(Struct, frozen=True):
@@ -31,6 +32,11 @@ class SitePlan(Struct, frozen=True):
     up_bytes_s: float
     down_bytes_s: float
     stated_budget_bytes: int | None = None  # the user's, if it pays for more: see `planning.billing`
+    role: SiteRole | UnsetType = UNSET  # only of an associate
+
+    @property
+    def has_rows(self) -> bool:
+        return self.role in (UNSET, "trains")
 
     @property
     def billed_budget_bytes(self) -> int:
@@ -73,6 +79,11 @@ class TrainingPlan(Struct, frozen=True):
     withhold: Withhold | UnsetType = UNSET  # by default groups where a site has enough of them, and else blocks
     personalise: bool | UnsetType = UNSET
 
+    @property
+    def is_skipped(self) -> bool:
+        """The run goes straight from its parent to the passes. Contributions are empty, and only record the sites."""
+        return self.steps == 0
+
     def checks_readings_of(self, site: str) -> bool:
         return self.standardize and site not in self.keep_outliers
 
@@ -88,7 +99,7 @@ class TrainingPlan(Struct, frozen=True):
 
 
 class MergePlan(Struct, frozen=True):
-    bits: float | None  # of a contribution, for each value; None is lossless
+    bits: float | None  # of a contribution, for each value; None is lossless, and with 0 it is empty
     pieces: int  # the model is cut into this many; a multiple of the smallest cell's size
     contribution_bytes: int
     total_bytes: int  # the expected size of the finished sum on the wire
@@ -152,11 +163,13 @@ class BudgetPlan(Struct, frozen=True):
     def scaled(self, budget_bytes: int) -> "BudgetPlan":
         """For a site with this budget."""
         names = "observer_bytes", "align_bytes", "seal_bytes", "released_bytes"
-        own = replace(self, **{name: int(self.share(budget_bytes) * (getattr(self, name) or 0)) for name in names})
+        own = replace(
+            self, **{name: int(max(0, self.share(budget_bytes)) * (getattr(self, name) or 0)) for name in names}
+        )
         return replace(own, observer_bytes=max(own.observer_bytes, min(self.observer_bytes, LEAST_OBSERVER_BYTES)))
 
 
-class Plan(Struct, frozen=True):
+class Plan(Struct, frozen=True, eq=False):
     name: str
     seed: int
     start_unix_s: float
@@ -176,6 +189,25 @@ class Plan(Struct, frozen=True):
     version: int = PLAN_VERSION
     learning: LearningSettings = DEFAULT_LEARNING
     stored: str = ""  # an earlier version's own text: see `formats.migration`
+    associates: tuple[SitePlan, ...] | UnsetType = UNSET  # sites that are in no cell: see `fleet.associates`
+    admitted: tuple[SitePlan, ...] | UnsetType = UNSET  # more of those, as far as a bundle knows them
+
+    def __eq__(self, other: object) -> bool:
+        """Admitting a site changes neither the plan nor its digest."""
+        return isinstance(other, Plan) and astuple(self)[:-1] == astuple(other)[:-1]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash((self.name, self.start_unix_s))
+
+    @property
+    def everyone(self) -> tuple[SitePlan, ...]:
+        return (*self.sites, *(self.associates or ()), *(self.admitted or ()))
+
+    def site(self, index: int) -> SitePlan:
+        return self.sites[index] if index < len(self.sites) else self.everyone[index]
 
     @property
     def kind(self) -> Predicts | None:
@@ -188,8 +220,8 @@ class Plan(Struct, frozen=True):
         return self.layout.form.may_miss if self.layout.form else MAY_MISS
 
     def observer_bytes(self, site: int) -> int:
-        return self.budget.scaled(self.sites[site].budget_bytes).observer_bytes
+        return self.budget.scaled(self.site(site).budget_bytes).observer_bytes
 
     @property
     def digest(self) -> str:
-        return blake3(self.stored.encode() or json.encode(self)).hexdigest()
+        return blake3(self.stored.encode() or json.encode(replace(self, admitted=UNSET))).hexdigest()

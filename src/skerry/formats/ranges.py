@@ -16,3 +16,4 @@ class SiteRanges(Struct, frozen=True, array_like=True):
     features: Columns | None = None
     targets: Columns | None = None
     suit_the_plan: bool = True
+    refused_rows: int = 0  # all that the site has, if they do not

@@ -9,8 +9,17 @@ from msgspec.structs import astuple, replace
 
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
-from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks, with_alarms
+from skerry.formats.scorecard import FEW, RECALL, Conflict, Line, Scorecard, SiteScore, Unjudged, WithheldScores
+from skerry.formats.setbacks import (
+    CLASS_POINTS,
+    has_fallen,
+    is_behind_parent,
+    is_borne_out,
+    is_held_back,
+    is_site_behind,
+    setbacks,
+    with_alarms,
+)
 from skerry.formats.tally import Floats
 from skerry.formats.withheld import LACKS, Scored, SiteError, Withheld
 
@@ -53,13 +62,49 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
         paired=_paired(shown, chosen),
         unchecked=tuple(unchecked(sums, names)),
         skipped_rows=sums.skipped_rows,
+        conflicts=conflicts(sums, chosen)[:FEW],
     )
+
+
+def conflicts(sums: Withheld, chosen: Metric | None) -> tuple[Conflict, ...]:
+    """Kept rows and this month's both train. So a model that gives up either has met rows which it cannot reconcile."""
+    months = [some for each in sums.months if (some := each.beside_parent)]
+    if len(months) < 2:
+        return ()
+    recent, earlier = months
+    found, metric = list[Conflict](), earlier.headline(chosen)
+
+    def scores(rows: Withheld) -> tuple[float | None, float | None]:
+        return short(metric.of(rows.scores(rows.final, chosen))), short(metric.of(rows.scores(rows.parent, chosen)))
+
+    if _trails_parent(earlier, chosen) and not _trails_parent(recent, chosen):
+        found.append(Conflict(metric.name, "", scores(earlier), scores(recent)))
+    lines = list(zip(_class_lines(recent), _class_lines(earlier), strict=False))
+    for new, old in (pair for pair in lines if pair[1].name):
+        if has_fallen(old, len(lines)) and (new.parent or 0) - (new.final or 0) > 2 * CLASS_POINTS:
+            continue  # the parent has reconciled the months better, so the model is simply worse
+        trained = [_trained_line(each, old.name) for each in sums.months]
+        is_shown = has_fallen(old, len(lines)) or is_held_back(new, old, len(lines))
+        if is_shown or is_borne_out((new, old), trained, len(lines)):
+            found.append(Conflict(RECALL.name, old.name, (old.final, old.parent), (new.final, new.parent)))
+    return tuple(found)
+
+
+def _trained_line(sums: Withheld, name: str) -> Line:
+    """Those rows are counted by their groups: see `learning.kept`."""
+    if sums.trained and sums.tally and name.isdecimal():
+        group, (final, _, parent) = (1 + int(name)) * (2 if sums.tally.kind == "flags" else 1), sums.trained
+        if group < len(final.rows) and (rows := final.rows[group]):
+            return Line(name, rows, 100 * final.found[group] / rows, None, 100 * parent.found[group] / rows)
+    return Line(name, 0, None, None, None)
 
 
 def unchecked(sums: Withheld, names: Sequence[str]) -> Iterator[str]:
     """What sites could not check, in words."""
     found = {words: {each.site for each in sums.gaps if each.lack == lack} for lack, words in LACKS.items()}
     found["took the targets for another kind than the other sites: set training.loss"] = sums.of_another_kind
+    if sums.months and 2 * sums.months[0].weight > sums.weight:
+        del found[LACKS["months"]]
     for words, indexes in found.items():
         if sites := sorted(names[each] for each in indexes):
             more = f" and {len(sites) - FEW:,} more" * (len(sites) > FEW)
@@ -78,7 +123,7 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
     classes = [each for each in _class_lines(both) if each.name]
     scored = {each.name for each in sites}
     few = tuple(each.name for each in classes if each.rows < LEAST_CLASS_ROWS or both.stands_in)
-    silent = tuple(name for name in names if name not in scored)
+    silent = tuple(name for name in names if name and name not in scored)
     unknown = chosen.name if chosen and both.headline(chosen) != chosen else None
     lineless = max(both.widths) - sum(each.name.isdecimal() for each in classes) if both.widths else 0
     return Scorecard(

@@ -1,4 +1,4 @@
-"""What a task may state about some of its weights. See docs/architectures.md."""
+"""What a task may state about some of its weights. See docs/contract.md."""
 
 import math
 from dataclasses import dataclass

@@ -162,6 +162,15 @@ class SiteScore(Struct, frozen=True):
     score: float | None
 
 
+class Conflict(Struct, frozen=True):
+    """A score in which the final model serves either the rows that sites have kept or this month's, but not both."""
+
+    metric: str
+    name: str  # of the class, if that is a recall
+    earlier: tuple[float | None, float | None]  # the final model's and the parent's
+    recent: tuple[float | None, float | None]
+
+
 class WithheldScores(Struct, frozen=True, kw_only=True):
     """The short form, which `status` carries too. `metric` is the headline, or the usual score if no site had that."""
 
@@ -186,10 +195,11 @@ class WithheldScores(Struct, frozen=True, kw_only=True):
     paired: float | None = None  # as in a `Line`
     unchecked: tuple[str, ...] = ()  # what some sites could not read or compute, with their names
     skipped_rows: int = 0  # that failed for the average too, and are in no score
+    conflicts: tuple[Conflict, ...] = ()
 
     @property
     def is_of_use(self) -> bool:
-        return self.beats_constant is not False and not self.trails_parent
+        return self.beats_constant is not False and not (self.trails_parent or self.conflicts)
 
 
 _Scores = TypeVar("_Scores", Scorecard, WithheldScores)

@@ -1,4 +1,4 @@
-"""What sites say to each other in whole passes. `merge.visits` explains the terms."""
+"""What sites say to each other in whole passes. `merge.align.visits` explains the terms."""
 
 from collections.abc import Iterable
 from enum import IntEnum
@@ -8,6 +8,7 @@ from msgspec import Meta, field
 
 from skerry.formats.align import Candidate
 from skerry.formats.align_messages import Beginning, Count, Message, Sites
+from skerry.formats.orders import Purchase
 from skerry.formats.visits import Lineage
 
 
@@ -18,7 +19,7 @@ class Holder(NamedTuple):
 
 
 class Rota(Message, frozen=True):
-    """Which cells are on shift. `merge/visits/shifts.py` has its rules."""
+    """Which cells are on shift. `merge/align/visits/shifts.py` has its rules."""
 
     lap: Sites = ()  # the cells that rotate in this lap, unless all do
     joining: Sites = ()  # those of them that were not in the lap before
@@ -33,7 +34,7 @@ class Rota(Message, frozen=True):
 
 
 class Course(Message, frozen=True):
-    """How far the visits have come. `merge/visits/course.py` has its rules."""
+    """How far the visits have come. `merge/align/visits/course.py` has its rules."""
 
     affords: tuple[float, ...]  # the visits that each cell can still pay for
     visit_bytes: float  # what a lap has lately cost a member
@@ -67,6 +68,12 @@ class Course(Message, frozen=True):
     counted_s: float = 0.0  # `elapsed_s - lost_s` at the end of the last visit
     rota: Rota = Rota()
     is_unlearned: bool = False  # sites have returned when too few visits were left to go back to where they left
+    extension: Purchase | None = None
+    unawaited: Count = 0  # visits that were made while more weight was away than may be missed
+
+    @property
+    def bought(self) -> Purchase:
+        return self.extension or Purchase()
 
 
 class Baton(Message, frozen=True):
@@ -125,9 +132,7 @@ class Presence(Message, frozen=True):
     can_write: bool = False  # the result
     has_refused: bool = False  # to do so, since the weights are not finite
     has_failed: bool = False  # its trainer gave no gradient when it was last asked, or most members are out of reach
-    cannot_own: bool = (
-        False  # for that lack, a failing disk, or since its last states took several visits' time to fetch
-    )
+    cannot_own: bool = False  # for that lack, a failing disk, or since its last states took several visits to fetch
     has_lagged: bool = False  # most owners have stepped without it, in any visit since it started
 
 
@@ -195,9 +200,7 @@ class Copy(Message, frozen=True, tag=55):
 
 
 class Fetched(Message, frozen=True):
-    pieces: dict[int, bytes] | None = (
-        None  # the payloads by their places. Under `~place`, the rest of one that was begun
-    )
+    pieces: dict[int, bytes] | None = None  # by their places. Under `~place`, the rest of one that was begun
     is_coming: bool = False  # so ask again
     held_s: float = 0  # before bulk was handed to the link
 

@@ -1,4 +1,4 @@
-"""The plan of whole passes. `merge.visits` explains the terms."""
+"""The plan of whole passes. `merge.align.visits` explains the terms."""
 
 from typing import NamedTuple
 
@@ -37,6 +37,7 @@ class VisitPlan(Struct, frozen=True):
     standby_bytes: int | UnsetType = UNSET  # of the total that a standby is sent. Unset, each visit's members own
     shift_cells: int | UnsetType = UNSET  # the fewest that rotate at a time. Unset, all do
     hub_share: float | UnsetType = UNSET  # of the changes, that unmetered sites should send to the members
+    least_gradient_s: float | UnsetType = UNSET  # in place of `gradient_s` whenever no time is spare
 
     @property
     def is_standing(self) -> bool:

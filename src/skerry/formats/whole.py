@@ -37,6 +37,7 @@ class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
     momentum: Memory = 0.92
     fresh: Share = 0.1  # of the newest total in a step, beside the momentum
     memory: Memory = 0.95  # of squares, from one step to the next
+    damping: Share | UnsetType = UNSET  # the power by which a matrix's steep directions are weakened. See `steep`
 
 
 class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,6 +51,7 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates
     has_parent: bool = False
     parents_share: Annotated[float, Meta(gt=0, le=1)] = 1 / 3  # of the rates and the decay with one, and its `caution`
+    least_boost: Annotated[float, Meta(ge=1)] | UnsetType = UNSET  # of the matrices' steps, in a regression
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):

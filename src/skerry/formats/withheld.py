@@ -22,7 +22,7 @@ from skerry.formats.tally import MOST_POOLED, Tally
 
 OF_RECALLS = "accuracy", "balanced_accuracy", "f1"
 
-Lack = Literal["withheld", "heldout", "task", "guesses", "metric", "finite"]
+Lack = Literal["withheld", "heldout", "task", "guesses", "metric", "finite", "months"]
 UNREAD = "withheld", "heldout", "task"  # another try may mend these
 LACKS = {
     "withheld": "could not read its withheld rows",
@@ -31,6 +31,7 @@ LACKS = {
     "guesses": "could not compare the model's outputs with its targets",
     "metric": "could not compute training.metric for both models",
     "finite": "left out rows on which only the correction gives NaN or infinity",
+    "months": "had too few rows to check whether their kept rows contradict this month's",
 }
 
 
@@ -151,6 +152,8 @@ class Withheld(Struct, frozen=True, array_like=True):
     lost: float = 0.0  # the weight of the rows that only the candidate cannot score. They are in no other sum
     gaps: tuple[Gap, ...] = ()
     rivals: "tuple[Withheld, ...]" = ()  # the sums of sites that take the targets for another kind, or might
+    months: "tuple[Withheld, ...]" = ()  # where sites have kept rows: the sums of this month's, and of the earlier ones
+    trained: tuple[Hits, ...] = ()  # the three models', on a few rows of each class that have trained in this run
 
     def __add__(self, other: "Withheld") -> "Withheld":
         """Each kind of targets is summed apart. The one that counts has targets that vary, and then the most weight."""
@@ -206,6 +209,8 @@ class Withheld(Struct, frozen=True, array_like=True):
             self.skipped_rows + other.skipped_rows,
             self.lost + other.lost,
             self.gaps + other.gaps,
+            months=tuple(map(add, self.months, other.months)) or self.months or other.months,
+            trained=tuple(map(add, self.trained, other.trained)) or self.trained or other.trained,
         )
 
     @property
@@ -231,7 +236,9 @@ class Withheld(Struct, frozen=True, array_like=True):
     @property
     def beside_parent(self) -> "Withheld | None":
         """The sums of the sites that have scored the parent too."""
-        return replace(self, by_site=(), heldout=None, gaps=()) if self.parent else self.with_parent
+        return (
+            replace(self, by_site=(), heldout=None, gaps=(), months=(), trained=()) if self.parent else self.with_parent
+        )
 
     @property
     def has_judged(self) -> bool:
@@ -269,7 +276,8 @@ class Withheld(Struct, frozen=True, array_like=True):
         if parent and (pairs := self.parent_to_average):
             parent = replace(pairs, tally=parent.tally)
         sites = tuple(each.without_candidate() for each in self.by_site)
-        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote())
+        months, trained = tuple(each.without_candidate() for each in self.months), self.trained[1:2] + self.trained[1:]
+        nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), months=months, trained=trained)
         return replace(nested, final=average, average=average, parent=parent, by_site=sites, lead=Paired())
 
     def against_parent(self) -> "Withheld":
@@ -283,12 +291,13 @@ class Withheld(Struct, frozen=True, array_like=True):
     def with_parent_final(self) -> "Withheld":
         """For a seal that keeps the parent. Call it on sums that are `without_candidate`."""
         heldout = self.heldout.with_parent_final() if self.heldout and self.heldout.beside_parent else None
+        months = tuple(replace(each.with_parent_final(), trained=each.trained[2:] * 3) for each in self.months)
         if not ((old := (some := self.against_parent()).parent) and (new := some.final)):
-            return replace(some, heldout=heldout, gaps=self.gaps)
+            return replace(some, heldout=heldout, gaps=self.gaps, months=months)
         parent = Scored(old.loss, old.tally, own=old.own, hits=old.hits)
         sites = tuple(each.with_parent_final() for each in self.by_site if each.parent_error is not None)
         some = replace(some, final=parent, average=new, parent=parent, parent_to_average=None, lead=Paired())
-        return replace(some, by_site=sites, heldout=heldout, gaps=self.gaps)
+        return replace(some, by_site=sites, heldout=heldout, gaps=self.gaps, months=months)
 
     def headline(self, chosen: Metric | None) -> Metric:
         """The plan's, or the usual one if these sums do not give that."""

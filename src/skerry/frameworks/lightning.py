@@ -119,7 +119,7 @@ class _Limits:
                 schedule.append((scheduler, length))
                 for functions in (getattr(each, "lr_lambdas", []) for each in with_parts([scheduler])):
                     functions[:] = (self._as_planned(each, config) for each in functions)
-            elif not plan.training.steps:
+            elif plan.training.steps is None:
                 wanted = math.ceil(epochs) if config.interval == "epoch" and self._is_automatic else updates
                 raise BadInput(
                     f"skerry spreads a schedule over the run, and the Trainer does not say how many steps your "

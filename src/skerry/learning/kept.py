@@ -40,7 +40,7 @@ from skerry.validation.draw import GAP, JUDGES, STEERS, TRAINS
 from skerry.validation.reading import Indexes, Reader
 from skerry.validation.split import HEAVIEST, Cut
 
-CLASS_ROWS = 4096
+CLASS_ROWS, FEW_ROWS = 4096, 128
 MOST_BYTES = 256 << 20
 ROOM = {
     TRAINS: (65_536, 0.75),
@@ -49,6 +49,7 @@ ROOM = {
 }  # rows of all classes, and a share of those bytes
 LEAST_DRAWS, MOST_DRAWS = 1 / 7, 1.0  # of kept rows for each of this month's, before scarce classes are topped up
 LIFT = 0.5  # on top of the share of a class that has no new rows, since rows that the model knows push it less
+NEW_SHARE, MOST_LIFT = 0.02, 8  # of a loop's draws for a new class, but at most so many times its own share
 FILES_KEPT, FORMAT = 3, 1
 DONORS = 8192  # of this month's rows, which may give old ones the readings of a new sensor
 READ_ROWS, READING_S = 256, 10.0  # at a time, and the time after which the rows that were read must do
@@ -83,6 +84,7 @@ class Keeping:
     path: Path | None = None
     earlier: Sequence[Path] = ()
     names: Names | None = None  # the plan's, since a loop reads its rows without the task
+    lifts: bool = False  # new classes, as in a refresh
 
     def added_to(self, data: Data, cut: Cut, task: Task) -> WithKept:
         """Also writes this run's file. Whatever goes wrong costs only the kept rows, and is returned as a problem."""
@@ -95,8 +97,9 @@ class Keeping:
                 new, places, read, row_bytes = _sample(data, cut, task.meaning)
                 old, source = self._read(new, task, problems) if task.contract.earlier_rows else (None, None)
                 if old and len((old := _that_are_gone(old, data, read, task).thinned(row_bytes)).uses):
+                    wider = _cut_with(cut, old, new, places, row_count(data))
                     found = WithKept(
-                        joined(data, old.columns, int(read[0])), _cut_with(cut, old, new, places, row_count(data))
+                        joined(data, old.columns, int(read[0])), wider.with_lifted() if self.lifts else wider
                     )
                     both = (torch.cat(pair) for pair in zip(old[1:], new[1:], strict=True))
                     new = Kept(appended(old.columns, new.columns), *both).thinned(row_bytes)
@@ -185,6 +188,27 @@ class _Grouping:
         return (1 + codes.gather(1, rarest)[:, 0]).where(counts_as.any(1), 0)
 
 
+def few_of_each_group(data: Data, indexes: Tensor, objective: Objective) -> tuple[Tensor, Tensor]:
+    """Some of these rows, and their groups."""
+    read, groups = _grouped(data, objective, indexes[torch.randperm(len(indexes))])
+    ranks, order = _ranks(groups).sort(stable=True)
+    chosen = order[ranks < FEW_ROWS][: ROOM[JUDGES][0]]
+    return read[chosen], groups[chosen]
+
+
+def _grouped(data: Data, objective: Objective, *sets: Tensor) -> tuple[Tensor, Tensor]:
+    """The rows that can be read in good time, and their groups."""
+    grouping, parts = _Grouping(objective), list[tuple[Tensor, Tensor]]()
+    for indexes in sets:
+        end_s = time.monotonic() + READING_S
+        for some in torch.split(indexes, READ_ROWS):
+            if not len(some) or time.monotonic() > end_s:
+                break
+            parts += grouping.of(data, some)
+    read, groups = map(torch.cat, zip(*parts, strict=True))
+    return read, groups
+
+
 def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, Tensor, float]:
     """Of this month's rows, with their indexes, all that were read, and a row's size.
 
@@ -194,15 +218,8 @@ def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, T
     uses[cut.untrained] = GAP
     if cut.doubt not in MISLEADING:
         uses[cut.steering], uses[cut.judging] = STEERS, JUDGES
-    order = torch.randperm(len(uses))
-    grouping, parts = _Grouping(objective), list[tuple[Tensor, Tensor]]()
-    for some_uses in (uses == TRAINS, (uses == JUDGES) | (uses == STEERS), uses == GAP):
-        end_s = time.monotonic() + READING_S
-        for some in torch.split(order[some_uses[order]], READ_ROWS):
-            if not len(some) or time.monotonic() > end_s:
-                break
-            parts += grouping.of(data, some)
-    read, groups = map(torch.cat, zip(*parts, strict=True))
+    order, sets = torch.randperm(len(uses)), (uses == TRAINS, (uses == JUDGES) | (uses == STEERS), uses == GAP)
+    read, groups = _grouped(data, objective, *(order[each[order]] for each in sets))
     uses, row_bytes = uses[read], size_bytes(columns_of(data, read[:16])) / len(read[:16])
     shares = groups[uses == TRAINS].bincount(minlength=int(groups.max()) + 1) / (uses == TRAINS).sum()
     chosen = _evenly(groups, uses, ages := torch.zeros_like(read), row_bytes)
@@ -279,7 +296,7 @@ def _cut_with(cut: Cut, old: Kept, new: Kept, places: Tensor, own_rows: int) -> 
     """Kept rows count in the scores, and in steering, as much as they do in training."""
     training, old_places = own_rows - len(cut.untrained), own_rows + torch.arange(len(old.uses))
     draws = min(max(int((old.uses == TRAINS).sum()) / training, LEAST_DRAWS), MOST_DRAWS)
-    of_old, of_new = _wanted(old, new, draws)
+    of_old, of_new, lifts = _wanted(old, new, draws)
     steering = _drawn(*_counted(old, old_places, STEERS, len(cut.steering) * of_old))
     judging, weights = _counted(old, old_places, JUDGES, max(1, len(cut.judging)) * of_old)
     more = _counted(old, old_places, TRAINS, training * of_old), _counted(new, places, TRAINS, training * of_new)
@@ -291,13 +308,14 @@ def _cut_with(cut: Cut, old: Kept, new: Kept, places: Tensor, own_rows: int) -> 
         evenly=np.concatenate([cut.evenly, np.unique(_drawn(judging, weights))]),
         untrained=np.concatenate([cut.untrained, old_places]),
         more=np.concatenate([_drawn(*each) for each in more]),
+        lifted=_drawn(*_counted(new, places, TRAINS, training * lifts)),
     )
 
 
-def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats]:
+def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats, Floats]:
     """How many kept rows of each group train for each row of this month, and how many more of this month's own.
 
-    A group then counts as it does in this month or as it did before, whichever is more.
+    A group then counts as it does in this month or as it did before, whichever is more. The third is `Cut.lifted`.
     """
     width = 1 + int(max(old.groups.max(), new.groups.max()))
     now = np.zeros(width)
@@ -305,7 +323,8 @@ def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats]:
     before = (old.groups.bincount(old.shares, width) / old.groups.bincount(minlength=width).clamp(1)).numpy()
     before = before / max(1, before.sum())
     fall, rise = (before - now).clip(0), (now - before).clip(0)
-    return draws * before + fall + LIFT * (1 + draws) * fall**2 / before.clip(1e-9), draws * rise
+    lifts = (1 + draws) * (np.minimum(NEW_SHARE, MOST_LIFT * now) - now).clip(0) * (before == 0)
+    return draws * before + fall + LIFT * (1 + draws) * fall**2 / before.clip(1e-9), draws * rise, lifts
 
 
 def _counted(rows: Kept, places: Tensor, use: int, totals: Floats) -> tuple[Indexes, Floats]:

@@ -10,6 +10,12 @@ from torch import Tensor
 from skerry.tasks.model import to_numpy
 from skerry.tensors.masks import masks_in
 
+MOST_GROWTH = 10.0  # of the weights' norm, by what a task's code writes into them
+
+
+def size_of(tensors: Iterable[Tensor]) -> float:
+    return float(torch.nn.utils.get_total_norm([tensor.detach() for tensor in tensors]))
+
 
 def masks_of(values: Tensor) -> Tensor | None:
     masks = masks_in(to_numpy(values.detach())) if values.is_floating_point() else None

@@ -13,12 +13,11 @@ from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 from skerry.tasks.model import layout_of
-from skerry.tasks.observers import quantizers_in
+from skerry.tasks.observers import WEIGHTS, quantizers_in
 
 NOTCHES = 16  # a member tells how far off a bound is in such parts of the range, since a batch's extreme is a reading
 MOST_WIDER, MOST_NARROWER = 1.0, 0.25  # of the range, at each end
 LEAST_WIDTH = 1e-6
-WEIGHTS = "weight_fake_quant"
 
 Seen = dict[str, list[Tensor]]  # by the name of a bound: how far it was too high for each batch, in ranges
 
@@ -27,7 +26,7 @@ class _Quantizer(NamedTuple):
     path: str
     module: Any
     layer: Any  # if it quantises that one's weight
-    zero_point: Tensor  # the average's, since a correction moves no integer
+    zero_point: Tensor | None  # the average's, if no correction can move it
 
     @property
     def bounds(self) -> dict[str, Tensor]:
@@ -48,6 +47,7 @@ class Quantizers:
         self._pooled = {name: each for each in self._all if each.layer is None for name in each.bounds}
         self.pooled = list(self._pooled)  # the names of the activations' bounds
         self.names = [name for each in self._all for name in (*each.bounds, f"{each.path}.scale")]
+        self.names += [f"{each.path}.zero_point" for each in self._all if each.zero_point is None]
         self._seen: Seen = {}
 
     def watch(self) -> list[RemovableHandle]:
@@ -72,6 +72,11 @@ class Quantizers:
                 low.data.copy_(rows.amin(1).view_as(low))
                 high.data.copy_(rows.amax(1).view_as(high))
             high.data.clamp_(min=low)  # rounding may have crossed them
+            if each.zero_point is None:
+                scale, zero_point = observer.calculate_qparams()
+                each.module.scale.data.copy_(scale)
+                each.module.zero_point.data.copy_(zero_point)
+                continue
             levels = torch.stack([observer.quant_min - each.zero_point, observer.quant_max - each.zero_point])
             steps = (torch.stack([low, high]).view(2, -1) / levels).nan_to_num(0, 0, 0)
             each.module.scale.data.copy_(steps.amax(0).maximum(observer.eps))
@@ -85,7 +90,8 @@ def _live(model: nn.Module) -> Iterator[_Quantizer]:
     for path, module in quantizers_in(model).items():
         parent, _, role = path.rpartition(".")
         layer = model.get_submodule(parent) if role == WEIGHTS else None
-        found = _Quantizer(path, module, layer, module.zero_point.clone())
+        moves = f"{path}.zero_point" in (layout.zero_points or ())
+        found = _Quantizer(path, module, layer, None if moves else module.zero_point.clone())
         fits = all(name in names and bound.numel() == module.scale.numel() for name, bound in found.bounds.items())
         is_usual = not module.zero_point.is_floating_point() and (layer is not None or module.scale.numel() == 1)
         if fits and is_usual and module.observer_enabled.any():

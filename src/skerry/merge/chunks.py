@@ -18,6 +18,7 @@ from skerry.formats.chunks import CHUNKS_PREFIX, chunks_series, entries_in, entr
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.learner import Offload
+from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.pieces.resume import shorten
@@ -63,6 +64,7 @@ class Chunks:
         self._indexes: dict[str, list[bytes]] = {}
         self._downloads: dict[str, _Download] = {}
         self._kept: set[str] = set()
+        self._remembered: dict[str, asyncio.Task[None]] = {}
         self._changed = Signal()
         self.last_served_at = float("-inf")
 
@@ -79,6 +81,12 @@ class Chunks:
         await self._store.put(series, dict(enumerate([index, *chunks])))
         self._indexes[series] = entries_in(index)
         return name
+
+    def remember(self, name: bytes, chunks: Sequence[bytes]) -> None:
+        """Keep one list whole from memory, in place of the last, since every disk that has a model may rot at once."""
+        self._forget(list(self._remembered))
+        series = chunks_series(name)
+        self._remembered[series] = self._store.remember(series, [b"".join(self._indexes[series]), *chunks])
 
     def holds(self, name: bytes) -> bool:
         return self.missing(name) == 0
@@ -120,6 +128,8 @@ class Chunks:
                 download.fetcher.close()
                 if self._downloads.get(series) is download:
                     del self._downloads[series]
+        if purpose is Purpose.SEAL:
+            self.remember(name, chunks)
         return chunks
 
     def blockers(self, name: bytes) -> list[int] | None:
@@ -135,6 +145,7 @@ class Chunks:
         for series in self._all_series():
             if series not in {*self._kept, *self._downloads, *map(chunks_series, names)}:
                 self._indexes.pop(series, None)
+                self._forget({series} & self._remembered.keys())
                 await self._store.drop(series)
 
     async def answer(self, request: Pull) -> Pieces:
@@ -162,6 +173,10 @@ class Chunks:
             self.last_served_at = now()
         return Pieces(pieces, is_coming(), context.peers.standing)
 
+    def _forget(self, remembered: Iterable[str]) -> None:
+        for series in remembered:
+            self._remembered.pop(series).cancel()
+
     def _all_series(self) -> list[str]:
         return [series for series, held in self._store.held.items() if held and series.startswith(CHUNKS_PREFIX)]
 
@@ -171,6 +186,8 @@ class Chunks:
     ) -> _Download:  # fmt: skip
         context, cells = self._context, self._context.topology.cells
         own, seat = context.topology.cell_of(context.me), context.topology.seat_of(context.me)
+        if context.is_associate:
+            return _Download([[]], rotated(context.members, seat), lambda: (*also(), *routes.of_associate(context, 0)))
         chain = [*holders, *(cell for cell in takers or range(len(cells)) if cell not in holders)]
         place = chain.index(own) if own in chain else len(chain)
         paths = [chain[place % len(holders) : place : len(holders)][::-1] if holders else []]
@@ -202,7 +219,7 @@ class Chunks:
             return await store.drop(series)
         entries = self._indexes[series] = entries_in(index)
         await self._copy_known(series)
-        site, size_bytes = context.plan.sites[context.me], max(1, sum(map(size_of, entries)))
+        site, size_bytes = context.plan.site(context.me), max(1, sum(map(size_of, entries)))
         least_bytes = ROUND_TRIPS_A_BATCH * context.plan.link.round_trip_s * site.down_bytes_s
         batch_bytes = min(context.plan.merge.batch_bytes, max(size_bytes / FEWEST_BATCHES, least_bytes))
         download.batch = max(1, round(len(entries) * batch_bytes / size_bytes))

@@ -48,6 +48,10 @@ class Gossiped:
 class NothingToContribute(Exception):
     """The site has no sound weights. The message becomes the reason in the manifest, so keep it short."""
 
+    def __init__(self, reason: str, refused_rows: int = 0) -> None:
+        super().__init__(reason)
+        self.refused_rows = refused_rows  # see `Exclusion`
+
 
 class Learner(Protocol):
     @property
@@ -75,6 +79,9 @@ class Learner(Protocol):
     async def gossiped(self, share: float) -> Gossiped:
         """As far as the site's disk says. At most this `share` of the planned training can have taken place."""
 
+    async def stake(self) -> Meeting:
+        """An admitted site's rows and classes, once its trainer has counted them."""
+
     async def inherited(self) -> dict[int, int]:
         """The sites' weights in the model that the run started from, if this site has that file.
 
@@ -92,6 +99,9 @@ class Learner(Protocol):
 
     def desk(self) -> Desk:
         """Asked for once, and only if the plan has whole passes."""
+
+    async def new_refusal(self, rows: int) -> int:
+        """The site's rows if the run's scales do not suit them, or else 0, once its trainer finds other than that."""
 
     async def new_bar(self, is_barred: bool) -> bool:
         """Whether most passes have left the site out for wrong data, once its trainer says otherwise than that."""

@@ -17,12 +17,11 @@ from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.formats.align import Outcome
-from skerry.formats.chunks import chunks_series, index_of
 from skerry.formats.manifest import Decision, Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.status import Phase, Waiting
 from skerry.merge.align.stage import Align
+from skerry.merge.average.commit import Commit
 from skerry.merge.chunks import Chunks
-from skerry.merge.commit import Commit
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.assessor import Assessor
@@ -79,7 +78,7 @@ class Merge:
         state = await self._assemble(decisions, totals)
         raw, scales, digest = await self._offload(lambda: self._folded(state))
         average = await self._offload(lambda: average_manifest(plan, decisions, digest, scales))
-        if self.align and is_sealed(plan, decisions):
+        if self.align and is_sealed(plan, decisions) and plan.site(context.me).has_rows:
             await self._write(partial(self._learner.share_average, state))
             self.align.trainer.mend_average = partial(self._mend_average, decisions, totals)
         await self._write(partial(self._learner.publish, raw, average))
@@ -90,9 +89,6 @@ class Merge:
             del state, raw  # aligning takes hours, and the trainer needs the memory
             seal = await self._seal(average, decisions)
             chunks = await self._assessor.obtain(seal.correction) if seal.correction else None
-            if seal.correction and chunks:
-                index = await self._offload(partial(index_of, chunks))
-                self._store.remember(chunks_series(seal.correction.digest), [index, *chunks])
             state = await (self._learner.initial() if seal.keeps_parent else self._assemble(decisions, totals))
             raw, _, digest = await self._offload(lambda: self._folded(state, chunks))
         final = await self._offload(lambda: final_manifest(plan, average, seal, digest))
@@ -148,7 +144,7 @@ class Merge:
 
         await self._member.caught_up.wait()
         self._context.tasks.spawn(close_when_ordered())
-        if self._context.name(self._context.me) not in {entry.site for entry in average.excluded}:
+        if self._context.name(self._context.me) in {entry.site for entry in average.contributors}:
             align.trainer.expect(max(LEAST_TRAINERS_S, schedule.duration_s))  # as long as the seal would wait
         return await align.run(decisions)
 

@@ -31,13 +31,17 @@ class AddressBook:
         *,
         may_write: bool = True,
     ) -> None:
-        self._listed = [Listing(written_unix_s, address) for address in addresses]
+        self._listed = {site: Listing(written_unix_s, address) for site, address in enumerate(addresses)}
         self._record, self._is_recorded = record if may_write else None, True
         self._moves: dict[int, Listing] = {}
         self._answered: dict[int, Address] = {}
         if record:
             with suppress(OSError, msgspec.ValidationError):  # the peers remember it
                 self._take(msgspec.convert(record.read(), dict[int, Listing], str_keys=True))
+
+    def admit(self, site: int, address: Address) -> None:
+        """The site's own greeting says if it has moved since."""
+        self._listed.setdefault(site, Listing(0.0, address))
 
     def listed(self, site: int) -> Address:
         return self._listed[site].address
@@ -68,7 +72,7 @@ class AddressBook:
         news = {
             site: listing
             for site, listing in listings.items()
-            if 0 <= site < len(self._listed)
+            if site in self._listed
             and listing.written_unix_s > self._latest(site).written_unix_s
             and (site in self._moves or listing.address != self.listed(site))
         }

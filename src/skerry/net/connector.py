@@ -71,7 +71,7 @@ class Connector:
     def listen(self, address: Address, earlier_plans: Iterable[str]) -> None:
         self._earlier_plans = earlier_plans
         plan, index, meter = self._plan, self._handshakes.index, self._link_state.meter
-        budget_bytes, token = plan.sites[index].budget_bytes, self._handshakes.token
+        budget_bytes, token = plan.site(index).budget_bytes, self._handshakes.token
         self._pauses = Pauses(meter, budget_bytes, plan.link.patience_s, plan.duration_s, time.monotonic())
         neighbours = (self._addresses.to_try(peer)[0][0] for peer in Topology(plan.cells).neighbours(index))
         self.listener = Listener(address, plan.link, token, meter, self._pauses, neighbours, self._admit)
@@ -158,7 +158,7 @@ class Connector:
             async with asyncio.timeout(_ACCEPTING_HANDSHAKES * handshake_s(self._link_state.patience.usual_s)):
                 claim = await self._handshakes.read_preamble(stream)
                 peer = index_in(claim)
-                if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
+                if peer in OBSERVERS or 0 <= peer < len(self._plan.everyone):
                     name = self._handshakes.name_of(peer)
                 if is_visiting(claim) and (host, claim) in self._pauses.in_force(time.monotonic()):
                     return self._turn_away(stream)

@@ -23,12 +23,16 @@ import msgspec
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.errors import BadInput
-from skerry.formats.messages import Hello, Join, Request, Standing, urgency_of
+from skerry.fleet.associates import Directory
+from skerry.fleet.cells import Topology
+from skerry.formats.messages import Hello, Join, Request, Standing, goes_on_in_a_pause, urgency_of
 from skerry.formats.plan import Plan
+from skerry.formats.traces import Meeting
 from skerry.net.health import Health, Pace
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.transport import Interrupted, Parcel, Refusal, Replaced, Transport, Unreachable
-from skerry.waiting import Background, Backoff, Signal, now
+from skerry.stopwatch import stopping_timers, uptime_s
+from skerry.waiting import Background, Backoff, Signal, now, until
 
 T = TypeVar("T")
 STEADY_PATIENCES = 4  # a peer that was up or down for this long is not just flapping
@@ -53,7 +57,7 @@ class Peers:
         tasks: Background,
     ) -> None:
         self._me, self._neighbours = me, dict.fromkeys(neighbours)
-        self._sites = len(plan.sites)
+        self._sites, self.directory = len(plan.sites), Directory(plan)
         self._transport, self._answer, self._tasks = transport, answer, tasks
         self.patience = transport.patience
         self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(lambda: self.patience.usual_s / 8, random))
@@ -68,21 +72,36 @@ class Peers:
         self._up_since: dict[int, float] = {}
         self.recovered_at = float("-inf")  # when an outage last ended
         self._next_sweep = self._sweep_gap_s = 0.0
-        rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
-        usual = median(rates)
+        rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.everyone]
+        usual = median(rates[: self._sites])
         slow = [site for site in (me, *neighbours) if rates[site] < usual / 2]
-        self._members = next(cell for cell in plan.cells if me in cell)
+        self._members = Topology(plan.cells).members(me)
         self.health = Health(self._members, len(neighbours), slow, plan.merge.grace_s)
         self.averaged: list[int] = []
         self.sealed: list[int] = []
         self.short: set[int] = set()
         self.is_cell_leaving = False
         self.standings: dict[int, Standing] = {}  # the latest of each peer
+        self.stakes: dict[int, Meeting] = {}  # of admitted sites, kept while those restart
         self.standing = Standing(slow=me in slow)  # our own
         self.on_standing: Callable[[Standing], None] = lambda _: None  # a peer's
+        self.on_orders: Callable[[int, int], None] = lambda _, __: None  # a peer, and the mark in its standing
         self.changed = Signal()
         # Until these are set, calls other than `Join` wait: see `cell.first_contact`.
         self.may_call_members, self.may_call_others = asyncio.Event(), asyncio.Event()
+        self._pauses, self._unpaused = 0, Signal()  # it counts their beginnings and their ends
+
+    @property
+    def is_paused(self) -> bool:
+        return self._pauses % 2 == 1
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._pauses += is_paused != self.is_paused
+        self._unpaused.fire()
+
+    async def wait_out_pause(self, request: Request) -> None:
+        if self.is_paused and not goes_on_in_a_pause(request):
+            await until(lambda: not self.is_paused, self._unpaused)
 
     def is_up(self, peer: int) -> bool:
         return peer not in self.health.down_since
@@ -120,13 +139,18 @@ class Peers:
         asked_at = now()
         try:
             if peer == self._me:
+                await self.wait_out_pause(request)
                 return await self._answer(peer, request)
+            if peer not in self.directory:
+                raise Refusal("this site has yet to hear of its admission")
             if not isinstance(request, Join):
                 await (self.may_call_members if peer in self._members else self.may_call_others).wait()
+            await self.wait_out_pause(request)
             asked_at = now()
             parcel = Parcel(msgspec.msgpack.encode(request), purpose, bulk, urgency_of(request))
             is_probe = isinstance(request, Hello) and not self.is_up(peer)
-            payload = await self._call(peer, parcel, hold_s, expect_bytes, arrived, is_probe)
+            call = partial(self._call, peer, parcel, hold_s, expect_bytes, arrived, is_probe)
+            payload = await self._across_pauses(request, call, lambda: not (bulk or arrived))
             answer = _decoder(answer_type).decode(payload)
         except Interrupted:
             raise
@@ -162,11 +186,12 @@ class Peers:
 
     def share_standing(self, standing: Standing, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
         """Trade standings with those of the peers that are up; by default, of all neighbours."""
-        had_sealed, self.standing = self.standing.sealed, standing
+        had_averaged, had_sealed, self.standing = self.standing.averaged, self.standing.sealed, standing
         if standing.sealed != had_sealed:
             self.changed.fire()
         self.note(self._me, msgspec.structs.replace(standing, averaged=False, sealed=False))
-        for peer in filter(self.is_up, self._neighbours if peers is None else peers):
+        hosted = self.directory.hosted_by(self._me) if standing.averaged > had_averaged or standing.sealed else []
+        for peer in filter(self.is_up, [*self._neighbours, *hosted] if peers is None else peers):
             self._tasks.spawn(self._hello(peer, purpose))
 
     def hand_off_work(self, *, late: bool = False) -> None:
@@ -177,6 +202,10 @@ class Peers:
     def note(self, peer: int, standing: Standing) -> None:
         self.standings[peer] = standing
         self.on_standing(standing)
+        if peer != self._me:
+            self.on_orders(peer, standing.orders)
+        if peer >= self._sites:  # nobody gives an associate work, or asks it for the result
+            return self.changed.fire() if standing.sealed else None
         news = standing.slow and self.health.note_pace(peer, Pace.LATE if standing.late else Pace.SLOW)
         for site in standing.silent if peer != self._me else ():
             if site != self._me and site < self._sites and not self._has_news_of(site):
@@ -211,6 +240,10 @@ class Peers:
         """Unlike `health.down_since`, this outlasts an outage of the site's own."""
         return max((times[peer] for times in (self._answered_at, self._called_at) if peer in times), default=default)
 
+    def quiet_since(self, peer: int, default: float) -> float:
+        """Like `heard_at`, but an answer that is still arriving counts too."""
+        return max(self.heard_at(peer, default), now() - self._transport.quiet_s(peer))
+
     def call_roll(self, quiet_s: float, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
         """Greet those that have been quiet for so long, by default of all neighbours, to find the dead early."""
         for peer in filter(self.is_up, self._neighbours if peers is None else peers):
@@ -223,19 +256,40 @@ class Peers:
             self._retries[peer].reset()
             self._wakeups[peer].set()
 
+    async def _across_pauses(
+        self, request: Request, call: Callable[[], Awaitable[bytes]], may_repeat: Callable[[], bool]
+    ) -> bytes:
+        """A peer that a pause has kept from answering is not down. An answer that comes in a pause is kept back."""
+        while True:
+            pauses = self._pauses
+            try:
+                with stopping_timers(False):
+                    payload = await call()
+            except Unreachable as error:
+                if pauses == self._pauses or goes_on_in_a_pause(request):
+                    raise
+                await self.wait_out_pause(request)
+                if not may_repeat():
+                    raise Interrupted(str(error)) from error
+            else:
+                await self.wait_out_pause(request)
+                return payload
+
     async def _call(
         self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int, arrived: bytearray | None, is_probe: bool
     ) -> bytes:
         """A broken connection says little about a peer. It gets a second try, and more while it is heard from."""
         call = partial(self._transport.call, peer, parcel, expect_bytes=expect_bytes, arrived=arrived)
-        began, planned_s = now(), self.patience.planned_s
+        began, began_s, planned_s = now(), uptime_s(), self.patience.planned_s
         patience_s = hold_s + (PROBE_PATIENCES * self.patience.with_s(peer) if is_probe else planned_s)
         broke_at = -math.inf
         while True:
             try:
                 return await call(patience_s=patience_s)
             except Unreachable as error:
-                is_silence = now() - began >= self.patience.with_s(peer) or self.heard_at(peer, began) <= broke_at
+                is_silence = (
+                    uptime_s() - began_s >= self.patience.with_s(peer) or self.heard_at(peer, began) <= broke_at
+                )
                 if isinstance(error, Replaced) or parcel.bulk or not self.is_up(peer) or is_silence:
                     raise
                 if arrived:  # the caller's second try will ask for less
@@ -276,7 +330,8 @@ class Peers:
                 self._retries[peer].reset()
             if peer not in self._wakeups:
                 self._wakeups[peer] = asyncio.Event()
-                self._tasks.spawn(self._probe(peer))
+                with stopping_timers(False):  # or an order to resume might not get through
+                    self._tasks.spawn(self._probe(peer))
         return was_up
 
     def _found(self, peer: int) -> None:

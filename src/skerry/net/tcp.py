@@ -2,7 +2,8 @@
 
 There are no keepalives, which a metered link would pay for all through a run. So a firewall may forget a connection,
 and a connection may outlive its other end. The kernel shows both as bytes that it sends again and again. The site then
-dials anew, and if the new connection works where the old one does not, it takes over the calls.
+dials anew, and if the new connection works where the old one does not, it takes over the calls. But a connection that
+has outlived as long a pause before has probably met an outage. It is kept until the kernel gives it up.
 
 A second connection with the same peer has one of five causes:
 
@@ -14,6 +15,7 @@ A second connection with the same peer has one of five causes:
 """
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Mapping, Sequence
@@ -26,6 +28,7 @@ from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.events import Emit
 from skerry.formats.messages import OBSERVERS
+from skerry.formats.orders import Admit
 from skerry.formats.plan import Plan
 from skerry.net.addresses import AddressBook
 from skerry.net.connector import FAILURES, Connector, describe
@@ -110,13 +113,13 @@ class TcpTransport:
         self._connections: dict[int, list[Connection]] = {}  # by peer, oldest first
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._detours: dict[int, float] = {}  # until when each counts
-        self._neighbours = set(Topology(plan.cells).neighbours(index)) if self._listens else range(len(plan.sites))
+        self._neighbours = set(Topology(plan.cells).neighbours(index)) if self._listens else range(len(plan.everyone))
         self._connected = Signal()
         self._tasks = Tasks(*FAILURES)
 
     async def start(self, meter: Meter, handler: Handler) -> None:
         require_counters()
-        plan, site = self._plan, None if self._index in OBSERVERS else self._plan.sites[self._index]
+        plan, site = self._plan, None if self._index in OBSERVERS else self._plan.site(self._index)
         up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
         largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
         downlink = Downlink(down_bytes_s, plan.link.round_trip_s, self._index)
@@ -150,6 +153,16 @@ class TcpTransport:
             except Rerouted:
                 if is_gossip or answer:
                     raise
+
+    def quiet_s(self, peer: int) -> float:
+        return time.monotonic() - connection.stream.heard_s if (connection := self._current(peer)) else math.inf
+
+    def admit(self, admission: Admit) -> None:
+        self.generations.names[admission.index] = admission.site.name
+        self._addresses.admit(admission.index, admission.address)
+        for connection in self._connections.get(admission.index, ()):
+            if connection.name != admission.site.name:
+                connection.close("another site was admitted in its place")
 
     def is_paused(self, peer: int) -> bool:
         return self._link_state is not None and self._connector.is_paused(peer)
@@ -229,12 +242,11 @@ class TcpTransport:
         is_delayed = MARGIN * stall.lasted_s < self.patience.extra_s(peer)  # by no more than answers lately were
         if not stall.timeouts or is_delayed or self._is_dialling(peer):
             return
-        if connection.stream.is_quiet:
+        may_be_dropped = stall.may_be_too_large and stall.timeouts >= _TIMEOUTS_OF_A_BLACK_HOLE
+        if stall.may_be_forgotten and connection.stream.is_quiet:
             connection.is_suspect = True
             self._dial(peer, self._path_mtu.mss_bytes(peer))
-        elif stall.timeouts >= _TIMEOUTS_OF_A_BLACK_HOLE and (
-            mss := self._path_mtu.next_to_try(peer, stall.size_bytes)
-        ):
+        elif may_be_dropped and (mss := self._path_mtu.next_to_try(peer, stall.size_bytes)):
             connection.is_suspect = True
             self._tasks.spawn(self._try_smaller_packets(connection, self._dial(peer, mss), mss))
 
@@ -258,7 +270,7 @@ class TcpTransport:
         if info.earlier_plan:
             answer, index_then = self._earlier_runs[info.earlier_plan], peer
             peer, settings = _LATECOMER, replace(settings, handler=lambda _, request: answer(index_then, request))
-        fresh = Connection(stream, peer, info.earlier_name or self._handshakes.name_of(peer), info, settings)
+        fresh = Connection(stream, peer, info.name or self._handshakes.name_of(peer), info, settings)
         for older in self._connections.setdefault(peer, []):
             if fresh.process is None or older.process is None:
                 continue

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.formats.messages import Urgency
+from skerry.formats.orders import Admit
 from skerry.net.patience import Patience
 
 
@@ -56,6 +57,12 @@ class Transport(Protocol):
         stops the peer's answer. `expect_bytes` is the likely size of a bulk answer, so that concurrent answers can be
         kept from flooding our downlink. If the call fails or is cancelled, `arrived` holds the start of the answer.
         """
+
+    def quiet_s(self, peer: int) -> float:
+        """For how long no bytes have come from `peer`. It is infinite without a connection."""
+
+    def admit(self, admission: Admit) -> None:
+        """Learn the name and the address of a site that the bundle does not have."""
 
     def is_paused(self, peer: int) -> bool:
         """Whether this site would not dial `peer` now, because its dials kept failing or their connections breaking."""

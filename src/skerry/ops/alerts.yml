@@ -3,10 +3,11 @@ groups:
   - name: skerry
     rules:
       - record: skerry:finished
-        # Whether a site finished its latest run. The rule renews its own value, which so outlasts the scrapes.
+        # Whether a site finished its latest run, or that run does not need it. The rule renews its own value, which so
+        # outlasts the scrapes.
         expr: >
           max by (instance) (
-            last_over_time(skerry_phase{state="finished"}[7d]) and on (instance, run)
+            last_over_time(skerry_phase{state=~"finished|waiting_for_model"}[7d]) and on (instance, run)
             topk by (instance) (1, max_over_time(timestamp(skerry_phase{state="finished"})[7d:10m]))
           ) or on (instance) last_over_time(skerry:finished[7d])
 
@@ -18,7 +19,7 @@ groups:
           summary: "The node at {{ $labels.instance }} is not running, and has not finished."
 
       - alert: SkerryNotTraining
-        expr: skerry_phase{state="training"} == 1 and on (run, site) delta(skerry_steps[30m]) == 0
+        expr: skerry_phase{state="training"} == 1 and on (run, site) delta(skerry_steps[30m]) == 0 unless on (run, site) max_over_time(skerry_paused[30m]) == 1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -25,6 +25,8 @@ async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
         checks = {"bundle": _check_bundle, "version": _check_version, "model": check_model}
         if bundle.index != OBSERVER:
             checks |= {"data": check_data, "disk": _check_disk, "node": check_node}
+        if bundle.index != OBSERVER and not bundle.has_rows:
+            checks["data"] = lambda bundle: f"a site that {bundle.plan.site(bundle.index).role} needs none"
         as_root = _left_to_owner(bundle)
         return [as_root.get(name) or _finding(name, check, bundle) for name, check in checks.items()]
 

@@ -26,11 +26,11 @@ class DoctorLimit:
     def for_this_run(self, wanted_bytes: int) -> tuple[int, str | None]:
         """The bytes, or why there are none. The first few runs may use aligning's, in case the plan has no gossip."""
         bundle, snapshot = self._bundle, own_snapshot(self._bundle)
-        held = bundle.plan.budget.scaled(budget_bytes := bundle.plan.sites[bundle.index].budget_bytes)
+        held = bundle.plan.budget.scaled(budget_bytes := bundle.plan.site(bundle.index).budget_bytes)
         spent_bytes = max(self._heard["spent_bytes"], snapshot.site.bytes_spent if snapshot else 0) + self._owed_bytes
-        held_bytes = held.untouched_bytes + held.last_reserve_bytes + held.merge_bytes
-        room_bytes = budget_bytes - held_bytes
-        spare_bytes = room_bytes - held.seal_bytes - held.observer_bytes - held.align_bytes
+        held_bytes = held.untouched_bytes + held.last_reserve_bytes + held.merge_bytes * (not bundle.is_associate)
+        room_bytes = max(budget_bytes, snapshot.site.budget_bytes if snapshot else 0) - held_bytes  # once extended
+        spare_bytes = budget_bytes - held_bytes - held.seal_bytes - held.observer_bytes - held.align_bytes
         limit_bytes = min(wanted_bytes, max(spare_bytes, min(room_bytes, wanted_bytes)) - spent_bytes)
         if limit_bytes < LEAST_SHARE * wanted_bytes:
             return 0, "asking them again would use up bytes that the merge needs; see `skerry status`"

@@ -8,7 +8,6 @@ all the sites that hold them, and the files come out identical. Before the seal 
 import asyncio
 import logging
 import random
-import shutil
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
@@ -32,7 +31,8 @@ from skerry.formats.series import DECISION_BYTES, DECISIONS, SEAL, copy_series, 
 from skerry.ops.download import Downloader
 from skerry.ops.fetch_wait import IF_ALL_LEFT, await_merge
 from skerry.ops.observer import observing
-from skerry.storage.files import write_atomically
+from skerry.ops.orders import gather_orders
+from skerry.storage.files import remove, write_atomically
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors import correction
 from skerry.tensors.codec import Codec
@@ -78,14 +78,14 @@ async def fetch(
     final model.
     """
     plan, out = bundle.plan, FetchedFolder(path)
-    manifest = _fetched_before(out, plan)
+    manifest = fetched_before(out, plan)
     planned = cache(lambda: planned_weights(bundle))
     only_looks = bool(manifest and not (audit or _lacks_refused(manifest, out)))
     async with observing(bundle, only_looks=only_looks) as observer:
         if manifest:
             fresh, unreachable = await _summaries(observer, wait, say)
             _check_sites_hold(manifest, out, fresh)
-            summaries = _keep(bundle, out, fresh)
+            summaries = await _keep(bundle, observer, out, fresh)
             if _lacks_refused(manifest, out) and any(each.site.model_digest for each in fresh.values()):
                 with suppress(_CutOff), _downloading(observer, out, progress) as downloader:
                     await _fetch_model(plan, out, fresh, downloader, planned)
@@ -102,7 +102,7 @@ async def fetch(
                 _await_model(bundle, observer, say) if wait else _summaries(observer, wait, say)
             )
             _check_one_model(fresh, unreachable, has_waited=wait)
-            summaries = _keep(bundle, out, fresh)
+            summaries = await _keep(bundle, observer, out, fresh)
             try:
                 with _downloading(observer, out, progress) as downloader:
                     manifest = await _fetch_model(plan, out, fresh, downloader, planned)
@@ -117,6 +117,9 @@ async def fetch(
                 await asyncio.sleep(pause_s)
         with _downloading(observer, out, progress) as downloader:
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
+        if admitted := [n for n, site in enumerate(plan.everyone) if site.role and site.name in manifest.shaped_by]:
+            fresh |= (await observer.inspect(SUMMARY, admitted))[0]
+            write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
         if wait:  # last, since the sites that serve the model may leave meanwhile
             fresh = await _ask_again(
                 observer, fresh, lambda each: each.score or each.evidence, len(fresh), "the scores", say
@@ -124,7 +127,8 @@ async def fetch(
             write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
             _check_sites_hold(manifest, out, fresh)
     if manifest.stage == "final" and not _lacks_refused(manifest, out):  # until then, the finished sum is needed
-        shutil.rmtree(out.download_path.parent)
+        remove(out.download_path.parent)
+        remove(out.current_download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
 
 
@@ -149,9 +153,13 @@ async def _await_model(bundle: Bundle, observer: Caller, say: Say) -> Answers:
         await asyncio.sleep(bundle.plan.link.patience_s)  # that site has gone or restarted, or our link has dropped
 
 
-def _keep(bundle: Bundle, out: FetchedFolder, fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
+async def _keep(
+    bundle: Bundle, observer: Caller, out: FetchedFolder, fresh: dict[str, Snapshot]
+) -> dict[str, Snapshot]:
     write_atomically(out.plan_path, msgspec.json.encode(bundle.plan))
     out.write_task(bundle.task_digest)
+    if (record := await gather_orders(bundle, observer, fresh)).orders:
+        write_atomically(out.orders_path, msgspec.json.encode(record))
     summaries = _renewed({name: kept for name, kept in out.summaries().items() if kept.site.model_digest}, fresh)
     write_atomically(out.summaries_path, msgspec.json.encode(summaries))
     return summaries
@@ -173,7 +181,7 @@ def _renewed(kept: dict[str, Snapshot], fresh: dict[str, Snapshot]) -> dict[str,
     }
 
 
-def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
+def fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
     """The final model's manifest, if that file is here and sound. No model but this run's is ever overwritten."""
     if (out.path / SETTINGS_FILE).exists():
         raise BadInput(f"--out: {out.path} is a bundle, which the next run's would replace; choose a new folder")
@@ -209,12 +217,12 @@ async def _ask_again(
     """
     plan, began_at = observer.plan, now()
     for share in LOOKS:
-        late = [i for i, site in enumerate(plan.sites) if site.name in snapshots and not has(snapshots[site.name])]
+        late = [i for i, site in enumerate(plan.everyone) if site.name in snapshots and not has(snapshots[site.name])]
         if len(snapshots) - len(late) >= enough or not late or now() >= began_at + plan.merge.grace_s:
             break
         if share == LOOKS[0]:
             longest = format_duration(plan.merge.grace_s + plan.link.patience_s)
-            say(f"Waiting up to about {longest} for {what} at {list_names([plan.sites[i].name for i in late])}.")
+            say(f"Waiting up to about {longest} for {what} at {list_names([plan.site(i).name for i in late])}.")
         await asyncio.sleep(max(0, began_at + share * plan.merge.grace_s - now()))
         snapshots = snapshots | (await observer.inspect(SUMMARY, late, began_at + plan.merge.grace_s))[0]
     return snapshots
@@ -231,7 +239,7 @@ async def _fetch_model(
     by_room = sorted(sites, key=lambda index: sites[index].bytes_spent - sites[index].budget_bytes)
     finished = [index for index in by_room if sites[index].model_digest]
     sources = finished or [index for index in by_room if sites[index].average_digest]
-    initial = await asyncio.to_thread(_initial_weights, plan, out.initial_path, planned)
+    initial = await asyncio.to_thread(initial_weights, plan, out.initial_path, planned)
 
     async def whole(what: str, series: str, count: int, total_bytes: int, first: int = 0) -> list[bytes]:
         pieces = range(first, first + count)
@@ -311,7 +319,7 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
         )
 
 
-def _initial_weights(plan: Plan, path: Path, planned: Callable[[], State]) -> State:
+def initial_weights(plan: Plan, path: Path, planned: Callable[[], State]) -> State:
     with suppress(BadInput, KeyError):
         if state_digest(plan.layout, state := read_state(path)) == plan.initial_digest:
             return state

@@ -1,39 +1,29 @@
-"""Ordering a run to end its training now, or its aligning too. A few sites are told, and they tell the rest."""
+"""Ordering a run to end its training now, or its aligning too. It is one of the orders of `ops.orders`."""
 
-import asyncio
 import logging
-import random
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Iterable
+from dataclasses import dataclass
 from functools import partial
-
-import msgspec
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.cells import majority
-from skerry.fleet.units import format_duration
-from skerry.formats.documents import read_json
-from skerry.formats.messages import Finish, FinishReply, Order
+from skerry.formats.messages import FinishReply
+from skerry.formats.orders import End, Terms
 from skerry.formats.plan import Plan
-from skerry.merge.visits.caller import READY_SHARE
-from skerry.net.tls.signatures import sign_order
-from skerry.net.transport import Unreachable
-from skerry.ops.observer import observing
+from skerry.merge.align.visits.caller import READY_SHARE
+from skerry.ops.orders import Survey, give_order, notes_of
+from skerry.ops.steering import check_started, resume
 from skerry.planning.buffers import check_buffers_settled
 from skerry.planning.forecast import forecast
-from skerry.storage.files import write_atomically
 
 log = logging.getLogger(__name__)
 
-ENOUGH_SITES = 3
-FIRST_BATCH = 4  # each later batch of sites is twice as large
-_CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
 _UNTRAINED = (
     "no site that answers has trained yet, so the run would end without a model. "
     "Try again once `status` shows some steps. To call the run off, stop the nodes"
 )
-_TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if `status` then waits for trainers"
+_TOO_SOON = "--give-up drops passes, so try --quick first, and give up only if they cannot be written or scored"
 _ENDS_ALIGNING = "The fleet is already aligning, so this order ends that, as --quick does."
 _GOES_ON = "The passes wait for absent or slow sites, so this order lets them go on. To end them instead, add --quick."
 _STALLED = "The passes wait for more sites or trainers, and go on once those are back. To end them, add --quick."
@@ -52,87 +42,45 @@ class Ordered:
 
 
 async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = False, gives_up: bool = False) -> Ordered:
-    """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
-    plan, reasons, silent, heard = bundle.plan, list[str](), set[int](), set[int]()
-    async with observing(bundle, ordering=True) as observer:
-
-        async def ask(sites: list[int], order: Order | None) -> dict[int, FinishReply]:
-            async def ask_one(site: int) -> FinishReply | None:
-                try:
-                    reply = await observer.ask(site, Finish(order), FinishReply)
-                except Unreachable as error:
-                    reasons.append(f"{plan.sites[site].name}: {error}")
-                    silent.add(site)
-                    return None
-                silent.update(reply.awaited if reply.elapsed_s is not None else ())
-                heard.add(site)
-                return reply
-
-            replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
-            return {site: reply for site, reply in replies if reply}
-
-        ordered, order, is_untrained, excused, number = None, None, False, set[int](), 0
-        for batch in _batches(len(plan.sites)):
-            if ordered is None:
-                replies = await ask(batch, None)
-                if not (clocks := [reply.elapsed_s for reply in replies.values() if reply.elapsed_s is not None]):
-                    reasons += [f"{plan.sites[site].name}: it has not yet met its cell" for site in replies]
-                    continue
-                if (elapsed_s := max(clocks)) < 0:
-                    raise BadInput(f"the run starts in {format_duration(-elapsed_s)}; to call it off, stop the nodes")
-                known_s, soon_s = min(reply.cutoff_s for reply in replies.values()), elapsed_s + plan.link.patience_s
-                readiness = [reply.readiness for reply in replies.values()]
-                if soon_s < known_s and {*readiness} == {"untrained"} and not bundle.settings.salvages:
-                    is_untrained = True
-                    continue
-                if soon_s < known_s and not anyway:
-                    check_buffers_settled(plan.layout, plan.gossip, soon_s / plan.cutoff_s)
-                is_aligning = any(reply.aligning for reply in replies.values())
-                was_quick = any(reply.quick for reply in replies.values())
-                if gives_up and not was_quick:
-                    raise BadInput(_TOO_SOON)
-                quick |= was_quick
-                if is_aligning and not quick:  # repeating an order never changes it
-                    fleet = replies | await ask(list(range(len(plan.sites))), None)  # a wait may be known to one only
-                    is_holding, is_stalled = any(reply.is_holding for reply in fleet.values()), _is_stalled(plan, fleet)
-                    excused = _absent(fleet) if is_holding else set()
-                    number = 1 + max(reply.number for reply in fleet.values()) if is_holding or is_stalled else 0
-                    has_order = any(reply.has_order for reply in fleet.values())
-                    is_first = known_s == plan.cutoff_s and not has_order and plan.digest not in _noted(bundle)
-                    quick = is_first and not number
-                    waits = _GOES_ON if is_holding else _STALLED if is_stalled else _ALIGNS_ON
-                    log.warning(_ENDS_ALIGNING if quick else waits)
-                merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
-                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
-                sign = partial(sign_order, bundle.identity_dir, plan.digest, ordered.cutoff_s)
-                order = sign(quick=quick, gives_up=gives_up, excused=tuple(sorted(excused)), number=number)
-                batch = list(replies)
-            ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
-            if len(ordered.told) >= ENOUGH_SITES:
-                break
-    if not ordered and is_untrained:
-        raise BadInput(_UNTRAINED)
-    if not ordered or not ordered.told:
-        raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
-    _note(bundle, ordered)
-    return _awaiting(ordered, plan, silent - heard)
+    plan = bundle.plan
+    given = await give_order(bundle, partial(_end, bundle, quick=quick, anyway=anyway, gives_up=gives_up))
+    end, fleet = given.deed, given.before
+    assert isinstance(end, End)
+    if fleet.terms.is_paused and fleet.phases != {"finished"}:
+        log.warning("The run was paused, so this order resumes it too.")
+        await give_order(bundle, partial(resume, plan))
+    short = (cell for cell in plan.cells if len(fleet.replies.keys() & cell) < majority(len(cell)))
+    awaited = tuple(plan.sites[site].name for cell in short for site in cell if site not in fleet.replies)
+    is_aligning = any(reply.aligning for reply in fleet.replies.values())
+    merge_s = None if awaited else _merge_s(plan, quick=end.quick, is_aligning=is_aligning)
+    return Ordered(
+        end.cutoff_s, fleet.elapsed_s, end.cutoff_s < fleet.cutoff_s, given.told, end.quick, merge_s, awaited
+    )
 
 
-def _noted(bundle: Bundle) -> dict[str, float]:
-    return read_json(path, dict[str, float], "delete it") if (path := bundle.path / _CUTOFFS_FILE).exists() else {}
-
-
-def _note(bundle: Bundle, ordered: Ordered) -> None:
-    try:
-        write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({bundle.plan.digest: ordered.cutoff_s}))
-    except OSError as error:
-        log.warning("The order stands, but cannot be noted here (%s), so `fetch --wait` may notice it late.", error)
-
-
-def _awaiting(ordered: Ordered, plan: Plan, silent: set[int]) -> Ordered:
-    short = (cell for cell in plan.cells if len(set(cell) - silent) < majority(len(cell)))
-    names = tuple(plan.sites[site].name for cell in short for site in cell if site in silent)
-    return replace(ordered, merge_s=None, awaited=names) if names else ordered
+def _end(bundle: Bundle, fleet: Survey, *, quick: bool, anyway: bool, gives_up: bool) -> End:
+    """The new cutoff is set by the fleet's own clock. It leaves the order time to spread."""
+    plan, replies = bundle.plan, fleet.replies.values()
+    if all(reply.elapsed_s is None for reply in replies) and not fleet.terms.is_paused:
+        raise RunFailed("no site took the order (none that answers has met its cell yet); try again")
+    check_started(fleet)
+    cutoff_s = min(fleet.cutoff_s, fleet.elapsed_s + plan.link.patience_s)
+    if cutoff_s < fleet.cutoff_s:
+        if {reply.readiness for reply in replies} == {"untrained"} and not bundle.settings.salvages:
+            raise BadInput(_UNTRAINED)
+        if not anyway:
+            check_buffers_settled(plan.layout, plan.gossip, cutoff_s / plan.cutoff_s)
+    was_quick = any(reply.quick for reply in replies)
+    if gives_up and not was_quick:
+        raise BadInput(_TOO_SOON)
+    if quick or was_quick or not any(reply.aligning for reply in replies):
+        return End(cutoff_s, quick or was_quick, gives_up)
+    is_holding, is_stalled = any(reply.is_holding for reply in replies), _is_stalled(plan, fleet.replies)
+    number = 1 + max(reply.number for reply in replies) if is_holding or is_stalled else 0
+    is_first = fleet.cutoff_s == plan.cutoff_s and not any(isinstance(deed, End) for deed in fleet.deeds)
+    quick = is_first and not number  # so repeating an order never changes it
+    log.warning(_ENDS_ALIGNING if quick else _GOES_ON if is_holding else _STALLED if is_stalled else _ALIGNS_ON)
+    return End(cutoff_s, quick, False, tuple(sorted(_absent(fleet.replies))) if is_holding else (), number)
 
 
 def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
@@ -143,8 +91,10 @@ def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
 
 
 def ordered_cutoff_s(bundle: Bundle) -> float:
-    """The plan's cutoff, or the earlier one that was ordered with this bundle."""
-    return _noted(bundle).get(bundle.settings.plan, bundle.plan.cutoff_s)
+    """Since the start, by the orders that this bundle has seen. A pause that has no end yet may have one elsewhere."""
+    terms = Terms.of(deeds := [order.deed for order in notes_of(bundle).orders])
+    cutoff_s = min([bundle.plan.cutoff_s, *(deed.cutoff_s for deed in deeds if isinstance(deed, End))])
+    return Terms(terms.pauses[: len(terms.pauses) - terms.is_paused]).since_start_s(cutoff_s)
 
 
 def _absent(replies: dict[int, FinishReply]) -> set[int]:
@@ -163,10 +113,3 @@ def _is_stalled(plan: Plan, replies: dict[int, FinishReply]) -> bool:
 
     cells = sum(map(is_able, plan.cells))
     return cells < majority(len(plan.cells)) or any(reply.is_stalled for reply in replies.values())
-
-
-def _batches(count: int) -> Iterator[list[int]]:
-    sites, size = random.sample(range(count), count), FIRST_BATCH
-    while sites:
-        yield sites[:size]
-        sites, size = sites[size:], 2 * size

@@ -7,8 +7,8 @@ from skerry.data.batches import Data, for_model, row_count, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.units import format_duration
 from skerry.formats.plan import AlignSchedule, Plan
-from skerry.learning.align.aligner import LEAST_ROWS
 from skerry.linux import uncontended_s
+from skerry.passes.sketched.aligner import LEAST_ROWS
 from skerry.planning.align import work_s
 from skerry.planning.forecast import forecast
 from skerry.tasks.conversion import in_spreads

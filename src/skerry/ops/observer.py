@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import time
 from collections import ChainMap
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
 from functools import partial
@@ -17,6 +17,7 @@ from skerry import linux
 from skerry.daemon.calling import HUNG_UP, Answers, Caller, calling
 from skerry.daemon.inspection import STATUS
 from skerry.daemon.router import ONLY_ORDERS
+from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import ORDERER, Inspect
@@ -47,6 +48,13 @@ def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
     return snapshots, unreachable | spared
 
 
+def inspect_associates(bundle: Bundle, members: Iterable[Snapshot]) -> dict[str, Snapshot]:
+    """Those that have not left with the result."""
+    delivered = {name for each in members for name in each.site.delivered}
+    asked = [index for index, site in enumerate(bundle.plan.everyone) if site.role and site.name not in delivered]
+    return _inspect(bundle, STATUS, asked)[0] if asked else {}
+
+
 def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
     """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
     count = min(math.ceil(len(sites) / SITES_A_SHARE), len(os.sched_getaffinity(0)))
@@ -57,7 +65,7 @@ def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
     with ProcessPoolExecutor(len(shares), multiprocessing.get_context("fork")) as pool:
         snapshots, unreachable = zip(*pool.map(inspect, shares), strict=True)
     answers, reasons = ChainMap(*snapshots), ChainMap(*unreachable)
-    names = [bundle.plan.sites[site].name for site in sites]
+    names = [bundle.plan.site(site).name for site in sites]
     return {n: answers[n] for n in names if n in answers}, {n: reasons[n] for n in names if n in reasons}
 
 

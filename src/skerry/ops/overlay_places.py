@@ -62,7 +62,7 @@ def _path(fleet: Fleet) -> Path:
 def _given_in(folder: Path, table: OverlayTable) -> Iterator[tuple[str, int]]:
     with suppress(BadInput, ValueError):  # there is none, or it is from before the overlay
         bundle, first = Bundle.open(folder), int(IPv4Address(table.site_address(0)[0]))
-        for site, (host, _) in zip(bundle.plan.sites, bundle.addresses, strict=True):
+        for site, (host, _) in zip(bundle.plan.everyone, bundle.addresses, strict=True):
             if (address := IPv4Address(host)) in table.network and int(address) >= first:
                 yield site.name, int(address) - first
 

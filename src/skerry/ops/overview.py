@@ -3,7 +3,7 @@
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -14,6 +14,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Suspect, WithheldScores
 from skerry.formats.status import as_ordered
 from skerry.formats.task_version import task_problem
+from skerry.ops.progress import SoFar, so_far
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0
@@ -60,11 +61,18 @@ class Overview:
     no_gain: bool
     keeps_parent: bool
     suspects: tuple[Suspect, ...] = ()
+    so_far: SoFar | None = None  # until some site has the final model
+    associates: Mapping[str, str] = field(default_factory=dict)  # their phases
 
 
-def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str], task: str = "") -> Overview:
-    """`task` is the digest in the observer's bundle."""
+def overview_of(plan: Plan, heard: Mapping[str, Snapshot], unreachable: dict[str, str], task: str = "") -> Overview:
+    """`task` is the digest in the observer's bundle. An associate that has left is known by its hosts' word."""
+    associates = {site.name: "no_answer" for site in plan.everyone if site.role}
+    snapshots = {name: each for name, each in heard.items() if name not in associates}
     sites = [snapshot.site for snapshot in snapshots.values()]
+    associates |= {name: each.site.phase for name, each in heard.items() if name in associates}
+    associates |= {name: "finished" for site in sites for name in site.delivered if name in associates}
+    currents = ((name, each.site.current) for name, each in heard.items())
     found = {name: problems(snapshot, task) for name, snapshot in snapshots.items()}
     for name, warning in other_programs(snapshots.values()).items():
         found[name].append(warning)
@@ -77,7 +85,7 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         excluded={site.site: site.reason for site in sites if site.outcome == "excluded"},
         problems={name: each for name, each in found.items() if each},
         trend=_trend([point for snapshot in snapshots.values() for point in snapshot.history if point.steps]),
-        unreachable=unreachable,
+        unreachable={name: reason for name, reason in unreachable.items() if name not in associates},
         sites=snapshots,
         align=max((s.align for s in sites if s.align), key=lambda each: (each.passes, not each.cells), default=None),
         cut_short=next((s.cut_short for s in [s for s in sites if s.model_digest] or sites if s.cut_short), None),
@@ -85,6 +93,8 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         no_gain=any(site.no_gain for site in sites),
         keeps_parent=any(site.keeps_parent for site in sites),
         suspects=suspects_of(snapshots.values()),
+        so_far=None if any(s.model_digest for s in sites) else so_far(plan, currents),
+        associates=associates,
     )
 
 

@@ -23,7 +23,7 @@ def sites_without_parent(fleet: Fleet, record: Record, replaced: Collection[str]
     if not (record.inputs and (parent := record.inputs.parent) and holds(Path(parent.path), parent.digest)):
         return frozenset()
     holders = _holders(fleet, record.plan.name, parent).difference(replaced)
-    return frozenset(site.name for site in record.plan.sites) - holders
+    return frozenset(site.name for site in record.plan.everyone) - holders
 
 
 def note_replaced(fleet: Fleet, run: str, names: Collection[str]) -> None:
@@ -58,9 +58,10 @@ def _holders(fleet: Fleet, run: str, parent: ParentFile) -> set[str]:
                 name: each.site for name, each in FetchedFolder(Path(parent.path).resolve().parent).summaries().items()
             }
             return {
-                name
+                holder
                 for name, site in said.items()
                 if manifest.model_digest == (site.model_digest if manifest.stage == "final" else site.average_digest)
-                and manifest.plan not in missed.get(name, ())
+                for holder in (name, *site.delivered)
+                if manifest.plan not in missed.get(holder, ())
             }
     return set()

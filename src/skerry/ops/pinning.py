@@ -6,10 +6,12 @@ the same if a site would take it for the planned one.
 
 import dataclasses
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import PLAN_FILE, Bundle
@@ -54,10 +56,16 @@ _KEYS = {
     "grace_s": "merge.grace",
     "linger_s": "merge.linger",
 }
-_COMPARED_APART = {"name", "sites", "layout", "initial_digest", "parent"}
+_COMPARED_APART = {"name", "sites", "associates", "layout", "initial_digest", "parent"}
 _PLANNERS_OWN = {"split", "most_passes", "trained_core_values"}
 _ROUGHLY_SHOWN = {"relays", "gossip_bytes", "align_s"}
-_SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.up", "down_bytes_s": "link.down"}
+_SITE_KEYS = {
+    "role": "role",
+    "region": "region",
+    "budget_bytes": "budget",
+    "up_bytes_s": "link.up",
+    "down_bytes_s": "link.down",
+}
 
 
 def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None = None) -> Record:
@@ -84,6 +92,10 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
             if traced.form and traced.form.may_miss != record.plan.may_miss:
                 differences[-1].append("may_miss")
         if not differences[-1]:
+            grown, scalings = record.plan.layout.inheritance, record.plan.layout.scalings
+            if is_edited and (grown.added or grown.outputs) and not any(each.is_measured for each in scalings):
+                with suppress(BadInput):  # what would refuse a new plan must not stop a mend
+                    doubted += ["the scales of its new columns"] * (describe_run(fleet)[0].scalings != scalings)
             if record is found:
                 log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)
                 if record.delay_s is not None:
@@ -113,11 +125,8 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
 
 
-def requested_sites(plan: Plan) -> tuple[SitePlan, ...]:
-    return tuple(
-        SitePlan(site.name, site.region, site.billed_budget_bytes, site.up_bytes_s, site.down_bytes_s)
-        for site in plan.sites
-    )
+def requested_sites(sites: Iterable[SitePlan]) -> tuple[SitePlan, ...]:
+    return tuple(replace(site, budget_bytes=site.billed_budget_bytes, stated_budget_bytes=None) for site in sites)
 
 
 def _request(fleet: Fleet, plan: Plan) -> PlanRequest:
@@ -130,7 +139,8 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
         if (plan := read_plan(observer / PLAN_FILE)).name == fleet.run.name:
             request = dataclasses.replace(
                 _request(fleet, plan),
-                sites=requested_sites(plan),
+                sites=requested_sites(plan.sites),
+                associates=requested_sites(plan.associates or ()),
                 seed=plan.seed,
                 start_unix_s=plan.start_unix_s,
                 duration_s=plan.duration_s,
@@ -175,7 +185,7 @@ def _shown(plan: Plan) -> dict[str, object]:
         "checkpoint_every_s": training.checkpoint_every_s,
         "gossip_method": plan.gossip.method,
         "gossip_core": plan.gossip.core_values != 0,
-        "precision": merge.bits or "lossless",
+        "precision": "lossless" if merge.bits is None else merge.bits or None,
         "turns": _in_effect(plan).get("turns"),
         "grace_s": merge.grace_s,
         "linger_s": None if merge.stays_until_told else merge.linger_s,
@@ -199,15 +209,19 @@ def settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
         yield _KEYS["align"]
     if (asked.least_rows or 0) > record.plan.training.least_rows:
         yield _KEYS["least_rows"]
-    ours, theirs = ([site.name for site in each.sites] for each in (asked, recorded))
-    if ours != theirs:
-        odd = sorted(set(ours) ^ set(theirs))
-        yield f"the roster's {list_names(odd, 3)}" if odd else "the roster's order"
+    yield from roster_differences(*((*each.sites, *each.associates) for each in (asked, recorded)))
+
+
+def roster_differences(asked: Iterable[SitePlan], recorded: Iterable[SitePlan]) -> Iterator[str]:
+    ours, theirs = ({site.name: site for site in each} for each in (asked, recorded))
+    if odd := sorted(ours.keys() ^ theirs.keys()):
+        yield f"the roster's {list_names(odd, 3)}"
         return
     for attribute, key in _SITE_KEYS.items():
-        pairs = zip(asked.sites, recorded.sites, strict=True)
-        if odd := [now.name for now, then in pairs if getattr(now, attribute) != getattr(then, attribute)]:
+        if odd := [name for name in ours if getattr(ours[name], attribute) != getattr(theirs[name], attribute)]:
             yield f"{key} of {list_names(odd, 3)}"
+    if list(ours) != list(theirs) and all(site.role == theirs[name].role for name, site in ours.items()):
+        yield "the roster's order"
 
 
 def _in_effect(plan: Plan) -> dict[str, object]:

@@ -140,6 +140,8 @@ class _Probe:
         if not self._answered and await asyncio.to_thread(_is_behind_nat, own):
             detail = f"{own[0]} is not an address of this machine, so behind NAT it can probably only dial out"
             return [Finding("incoming", "not checked", f"{detail}. {_NAT_REMEDY}")]
+        if bundle.settings.admission:
+            return [Finding("incoming", "not checked", "the others learn this site's address when its node starts")]
         return []
 
     async def _answer(self, meter: Meter, peer: int, request: bytes) -> Parcel:
@@ -199,7 +201,7 @@ class _Probe:
         ]
 
     def _name(self, peer: int) -> str:
-        return self._bundle.plan.sites[peer].name
+        return self._bundle.plan.site(peer).name
 
 
 def _check_parent(bundle: Bundle, stocks: dict[int, ParentStock]) -> list[Finding]:
@@ -222,7 +224,7 @@ def _check_parent(bundle: Bundle, stocks: dict[int, ParentStock]) -> list[Findin
     if bundle.index != OBSERVER and all(peer in stocks and not stocks[peer].has_copy for peer in neighbours):
         problem = f"neither this site nor any neighbour has {what}"
     else:
-        names = list_names([plan.sites[site].name for site in stranded])
+        names = list_names([plan.site(site).name for site in stranded])
         problem = f"{what}, is missing at {names}, and the neighbours lack the copies or the bytes to send it"
     return [Finding("model", "failed", f"{problem}. Copy it to {PARENT_FILE} in each such site's bundle")]
 

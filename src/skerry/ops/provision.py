@@ -35,16 +35,19 @@ from skerry.fleet.task_folder import content_digest, installed_digest
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
+from skerry.formats.orders import Admit
 from skerry.formats.plan import OBSERVER, Plan, SitePlan
 from skerry.formats.task_version import TaskVersion
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
+from skerry.net.tls.signatures import sign_order
+from skerry.ops.admitting import pinned_with_admissions
 from skerry.ops.bundle_files import ParentCopies, Written, write_files, write_or_link
 from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.overlay_places import Places, overlay_folder
 from skerry.ops.overlay_recovery import GivenKeys
 from skerry.ops.parent_holders import note_replaced, sites_without_parent
-from skerry.ops.pinning import pinned, requested_sites
+from skerry.ops.pinning import requested_sites
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
     UNKNOWN_DELAY_S,
@@ -93,7 +96,7 @@ def present_run(fleet: Fleet, out: Path) -> Record:
         return dataclasses.replace(
             last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan, last.plan.sites)
         )
-    record = pinned(fleet, observer_folder(out), files)
+    record = pinned_with_admissions(fleet, observer_folder(out), files)
     inputs = msgspec.structs.replace(
         _inputs(fleet, task, files), installed_task="" if files else installed_digest(task)
     )
@@ -118,16 +121,18 @@ def unrecorded_salvage(fleet: Fleet, out: Path, name: str) -> Record | None:
             f'{out} holds "{name}", which salvages "{salvaged}", but {authority_folder(fleet)} lacks the records of '
             "both. Restore it from a later backup"
         )
-    request = dataclasses.replace(stuck.request, name=name, start_unix_s=plan.start_unix_s, sites=requested_sites(plan))
+    sites = requested_sites(plan.sites)
+    request = dataclasses.replace(stuck.request, name=name, start_unix_s=plan.start_unix_s, sites=sites)
     return Record(plan, UNKNOWN_DELAY_S, request, as_salvage(stuck.inputs, fleet, stuck.plan, plan.sites))
 
 
 def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePlan]) -> Inputs:
     places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
-    places |= {site.name: (index, len(stuck.sites)) for index, site in enumerate(stuck.sites)}
+    with_rows = enumerate(site for site in stuck.everyone if site.has_rows)
+    places |= {site.name: (index, max(index + 1, len(stuck.sites))) for index, site in with_rows}
     names = {site.name for site in sites}
     gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
-    data = {site.name: site.data for site in fleet.sites} | inputs.data
+    data = {site.name: site.data for site in fleet.everyone} | inputs.data
     inputs = msgspec.structs.replace(inputs, target_range=fleet.training.target_range)
     return msgspec.structs.replace(inputs, data=data, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
 
@@ -158,12 +163,13 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
             f'--out: {out} holds "{salvage}", which salvages this run. To mend its addresses or keys, set name = '
             f'"{salvage}" in the fleet file. For bundles of the stuck run, choose another --out'
         )
+    fleet = dataclasses.replace(fleet, sites=fleet.everyone, associates=())
     if places := fleet.overlay and Places.of(fleet, fleet.overlay, observer_folder(out), out / SITES_DIR):
         fleet = places.fleet
     listed = {site.name: site for site in fleet.sites}
-    if absent := [site.name for site in plan.sites if site.name not in listed]:
+    if absent := [site.name for site in plan.everyone if site.name not in listed]:
         raise BadInput(f'{fleet.path}: the run "{plan.name}" has a site "{absent[0]}", which the roster lacks')
-    fleet = dataclasses.replace(fleet, sites=tuple(listed[site.name] for site in plan.sites))
+    fleet = dataclasses.replace(fleet, sites=tuple(listed[site.name] for site in plan.everyone))
     extras = {UNIT_FILE: _unit(plan), ALERTS_FILE: (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()}
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
     lacking = sites_without_parent(fleet, record, replaced)
@@ -190,7 +196,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     if lacking:
         log.warning(
             "No summaries.json beside the model of init_from shows it at %s, so their bundles carry it as %s.",
-            list_names([site.name for site in plan.sites if site.name in lacking]),
+            list_names([site.name for site in plan.everyone if site.name in lacking]),
             PARENT_FILE,
         )
 
@@ -219,7 +225,7 @@ def _check_undo(
     """An earlier plan is either an undo of an edit that the sites never got, or a stale draft. Only they know which."""
     known = {name: site.address for name, site in listed.items() if site.address}
     sites = [index for index, site in enumerate(present.sites) if site.name in known]
-    addresses = [known.get(site.name, bundles.addresses[0]) for site in present.sites]
+    addresses = [known.get(site.name, bundles.addresses[0]) for site in present.everyone]
     with tempfile.TemporaryDirectory() as scratch:
         observer = observer_folder(Path(scratch))
         authority.issue(OBSERVER_NAME, observer / IDENTITY_DIR)
@@ -262,7 +268,7 @@ def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
     return Inputs(
         task,
         task_files,
-        {site.name: site.data for site in fleet.sites},
+        {site.name: site.data for site in fleet.everyone},
         parent,
         target_range=fleet.training.target_range,
     )
@@ -296,9 +302,9 @@ class _Bundles:
 
     def check(self) -> None:
         digest = self.plan.digest
-        for site in self.plan.sites:
+        for site in self.plan.everyone:
             check_owner(site_folder(self.out, site.name), StateOwner(self.plan.name, digest, site.name))
-        for site, (host, _) in zip(self.plan.sites, self.addresses, strict=True):
+        for site, (host, _) in zip(self.plan.everyone, self.addresses, strict=True):
             if not is_loopback(host) and _has_run_here(folder := site_folder(self.out, site.name), site.name):
                 raise BadInput(
                     f"--out: a trial on this machine has left its state in {folder}, and each copy of that bundle "
@@ -307,7 +313,7 @@ class _Bundles:
 
     def issue(self, authority: Authority) -> None:
         authority.issue(OBSERVER_NAME, observer_folder(self.out) / IDENTITY_DIR)
-        for site in self.plan.sites:
+        for site in self.plan.everyone:
             authority.issue(site.name, site_folder(self.out, site.name) / IDENTITY_DIR)
 
     def write(self, *, only_observer: bool = False) -> None:
@@ -335,9 +341,13 @@ class _Bundles:
             other_files={name: content_digest(content) for name, content in self.extras.items()},
         )
         machines = [(observer_folder(self.out), observer, False)]
-        for index, site in enumerate(() if only_observer else self.plan.sites):
-            stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name], inputs.gone) if inputs.salvages else None
+        for index, site in enumerate(() if only_observer else self.plan.everyone):
+            place = inputs.places.get(site.name, (index, len(self.plan.sites)))
+            stuck = StuckPlace(inputs.salvages[1], *place, inputs.gone) if inputs.salvages else None
             settings = msgspec.structs.replace(observer, index=index, data=inputs.data[site.name], stuck=stuck)
+            if index >= len(self.plan.everyone) - len(self.plan.admitted or ()):
+                deed, keys = Admit(index, site, self.addresses[index]), observer_folder(self.out) / IDENTITY_DIR
+                settings = msgspec.structs.replace(settings, admission=(sign_order(keys, observer.plan, deed),))
             machines.append((site_folder(self.out, site.name), settings, site.name in self.without_parent))
         parent = ParentCopies(inputs.parent)
         for folder, settings, needs_parent in machines:
@@ -370,10 +380,10 @@ def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out:
 
 
 def _addresses(fleet: Fleet) -> list[Address]:
-    for site in fleet.sites:
+    for site in fleet.everyone:
         if site.address is None:
             raise BadInput(f'{fleet.path}: the site "{site.name}" has no address; list name and address in sites.csv')
-    return [site.address for site in fleet.sites if site.address]
+    return [site.address for site in fleet.everyone if site.address]
 
 
 def _identity_name(fleet: Fleet, name: str) -> str:

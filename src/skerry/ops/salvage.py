@@ -30,14 +30,14 @@ from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.pinning import settings_differences
 from skerry.ops.provision import as_salvage, observer_folder, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
-from skerry.planning.align import LEAST_TRAINING_SHARE
 from skerry.planning.core import with_core_of
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.planner import plan_for
-from skerry.planning.request import PlanRequest, request_of
+from skerry.planning.request import LEAST_TRAINING_SHARE, PlanRequest, request_of
 
 log = logging.getLogger(__name__)
 
+Sites = tuple[SitePlan, ...]
 _KEPT_TABLES = "training.", "merge."
 _RESTORED = "If it comes from a backup, first provision the stuck run again, which keeps the sites' plan"
 LOWER_BITS = (4.0, 3.0, 2.0)  # what a small budget may bring the precision down to
@@ -51,7 +51,7 @@ def plan_salvage(
     assert stuck.inputs
     if name in (stuck.plan.name, fleet.run.name):
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
-    sites = _sites(fleet, stuck, without)
+    sites, associates = _sites(fleet, stuck, without)
     if edited := [key for key in dict.fromkeys(settings_differences(fleet, stuck)) if key.startswith(_KEPT_TABLES)]:
         log.warning("A salvage keeps the stuck run's settings, so it ignores the change to %s.", ", ".join(edited))
     rosters = _with_budgets(stuck.plan, sites, budget)
@@ -60,14 +60,15 @@ def plan_salvage(
         last = dataclasses.replace(last, delay_s=start.delay_s)
     for known in (*filter(None, [last]), *earlier_records(fleet, name)):
         is_of_this_run = known.inputs is None or known.inputs.salvages == inputs.salvages
-        if is_of_this_run and known.request.sites in rosters and known.starts_at(start):
+        is_alike = known.request.sites in rosters and (known.may_have_begun or known.request.associates == associates)
+        if is_of_this_run and is_alike and known.starts_at(start):
             return dataclasses.replace(known, inputs=inputs)
     if last and last.may_have_begun:
         raise BadInput(
             f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
             "its bundles again, or give this salvage a name of its own"
         )
-    request, plan = _best(requests := [_request(fleet, stuck, name, start, roster) for roster in rosters])
+    request, plan = _best(requests := [_request(fleet, stuck, name, start, each, associates) for each in rosters])
     if stuck.request.turns == "whole" and plan.align and not plan.align.visits:
         try:
             request, plan = _best([dataclasses.replace(each, turns="whole") for each in requests])
@@ -111,11 +112,15 @@ def _unlike_bundles(record: Record, out: Path) -> str | None:
     return None
 
 
-def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[SitePlan, ...]:
-    """The stuck run's. New sites of the roster only make up the number, since they have nothing to contribute."""
+def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[Sites, Sites]:
+    """The stuck run's members, and the associates, among which its admitted sites stay.
+
+    New sites of the roster only make up the number, since they have nothing to contribute.
+    """
     plan, planned = stuck.plan, {site.name: site for site in stuck.request.sites}
-    listed = {site.name: site for site in request_of(fleet, plan.layout, plan.initial_digest, plan.parent).sites}
-    names = list(planned | listed)
+    today = request_of(fleet, plan.layout, plan.initial_digest, plan.parent)
+    listed = {site.name: site for site in today.sites}
+    names = list(planned | listed | {site.name: site for site in today.associates})
     gone = {names[site_index(each, names, "--without")] for each in without}
     if unlisted := [name for name in planned if name not in listed and name not in gone]:
         raise BadInput(
@@ -127,10 +132,12 @@ def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[SitePla
     sites += spares[: max(0, FEWEST_SITES - len(sites))]
     if len(sites) < FEWEST_SITES:
         raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
-    return tuple(sites)
+    admitted = {site.name for site in plan.admitted or ()} - {site.name for site in sites}
+    joining = (replace(site, role="trains") for site in spares if site.name in admitted)
+    return tuple(sites), tuple(site for site in (*today.associates, *joining) if site.name not in gone)
 
 
-def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | None) -> list[tuple[SitePlan, ...]]:
+def _with_budgets(stuck: Plan, sites: Sites, budget: Budget | None) -> list[Sites]:
     """The cheaper first. With the stuck run's whole budget, aligning would also take what that one gave to gossip."""
     if budget:
         return [tuple(replace(site, budget_bytes=budget.to_bytes(stuck.layout.model_bytes)) for site in sites)]
@@ -140,7 +147,7 @@ def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | Non
     return [tuple(cheaper), sites]
 
 
-def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
+def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: Sites, associates: Sites) -> PlanRequest:
     plan = stuck.plan
     structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
     core_values = plan.gossip.core_values or None
@@ -150,6 +157,7 @@ def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: tuple[
         name=name,
         start_unix_s=start.unix_s,
         sites=sites,
+        associates=associates,
         relays=len(fleet.overlay.relays) if fleet.overlay else 0,
         packet_overhead_bytes=fleet.link.packet_overhead_bytes if fleet.overlay else plan.link.packet_overhead_bytes,
         layout=replace(plan.layout, structure=structure),

@@ -1,6 +1,7 @@
 """Where a site or a fleet stands, in the words that `status` and `watch` share."""
 
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 
 from skerry.daemon.snapshot import Snapshot
@@ -9,6 +10,7 @@ from skerry.formats.plan import Plan, is_unmetered
 from skerry.formats.score import BREACH, describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, is_overdue, needs, problems
+from skerry.ops.progress import MOST_RECALLS, so_far, so_far_rows
 from skerry.verify.wording import NO_GAIN, PARENT_WON, Row, describe_idle, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 20
@@ -28,17 +30,26 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         yield "Node", f"not running; this is how it stood {format_duration(time.time() - snapshot.time)} ago"
     yield "Phase", words(site.phase)
     if site.phase != "finished":
-        yield "Clock", _timeline(plan, site.elapsed_s, is_overdue(plan, snapshot))
+        yield "Clock", "PAUSED at " * site.is_paused + _timeline(plan, site.elapsed_s, is_overdue(plan, snapshot))
     if site.ordered_cutoff_s is not None:
         yield "Order", f"to end training at {format_duration(site.ordered_cutoff_s)}"
     steps = f"{trainer.steps:,}" + (f" of {plan.training.steps:,}" if plan.training.steps else "")
     learning = f"loss {figure(trainer.loss)}, drift {figure(trainer.drift)}, {trainer.exchanges:,} exchanges"
-    yield "Training", f"{words(trainer.state)}, {steps} steps, {learning}"
+    role = next((each.role for each in plan.everyone if each.name == site.site), None)
+    if role in ("receives", "relays"):
+        yield "Role", role
+    else:
+        yield (
+            "Training",
+            f"{words(trainer.state)}, " + ("admitted for the passes" if role else f"{steps} steps, {learning}"),
+        )
     yield from (("Files", note) for note in trainer.data_notes)
     purposes = ", ".join(f"{name} {format_bytes(sent)}" for name, sent in site.bytes_by_purpose.items() if sent)
     cap = "without a cap" if is_unmetered(site.budget_bytes) else f"of {format_bytes(site.budget_bytes)} spent"
     yield "Budget", f"{format_bytes(site.bytes_spent)} {cap} ({purposes or 'idle'})"
     yield from _aligning_rows(plan, site, site.phase == "aligning")
+    if own_rows := so_far(plan, [(site.site, site.current)]):
+        yield from so_far_rows(own_rows)
     if site.elapsed_s >= plan.cutoff_s:
         saved = "contribution saved; " if site.saved else ""
         held = "" if site.average_digest else f"{site.pieces_held} of the {site.pieces} pieces of "
@@ -69,14 +80,22 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
 
 def fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     yield "Run", f"{plan.name}: {len(fleet.sites)} of {len(plan.sites)} sites answered"
+    for role, label in ("trains", "Admitted"), ("receives", "Receiving"), ("relays", "Relaying"):
+        by_phase = defaultdict[str, list[str]](list)
+        for site in (each for each in plan.everyone if each.role == role and each.name in fleet.associates):
+            by_phase[fleet.associates[site.name]].append(site.name)
+        if by_phase:
+            yield label, "; ".join(f"{list_names(names)}: {words(phase)}" for phase, names in by_phase.items())
     sites = [snapshot.site for snapshot in fleet.sites.values()]
     if fleet.elapsed_s is not None:
         yield "Phases", ", ".join(f"{count} {words(phase)}" for phase, count in fleet.phases.items())
         if set(fleet.phases) != {"finished"}:
-            yield "Clock", _timeline(as_ordered(plan, sites), fleet.elapsed_s, fleet.overdue)
+            paused = "PAUSED at " * any(site.is_paused for site in sites)
+            yield "Clock", paused + _timeline(as_ordered(plan, sites), fleet.elapsed_s, fleet.overdue)
             if ordered := sum(site.ordered_cutoff_s is not None for site in sites):
                 yield "Order", f"to finish early has reached {ordered} of the {len(sites)} sites that answered"
         yield from _aligning_rows(plan, fleet, "aligning" in fleet.phases)
+        yield from so_far_rows(fleet.so_far, most and MOST_RECALLS) if fleet.so_far else ()
         top = max(sites, key=lambda s: s.bytes_spent / s.budget_bytes)
         yield (
             "Budget",
@@ -107,7 +126,8 @@ def fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
 
 def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -> Iterator[Row]:
     if plan.align and (report := seen.align):
-        whole = f"about {report.turns:,}" if plan.align.visits else f"up to {plan.align.passes(len(plan.cells)):,}"
+        most = plan.align.passes(len(plan.cells)) + report.more_passes
+        whole = f"about {report.turns:,}" if plan.align.visits else f"up to {most:,}"
         made = f"{report.passes:,}" if plan.align.visits and not report.cells else f"{report.passes:,} of {whole}"
         yield "Aligning", f"{made} passes; {describe_losses(report)}"
         if report.is_idle:

@@ -80,10 +80,12 @@ def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> st
     model = model_with_scales(task, plan.layout, plan.seed).train()
     if bundle.holds_earlier_run or not has_begun(bundle):
         with task.blamed("reading its rows"):
-            check_readings(bundle, model, objective, sampled(data), has_begun=False)
+            check_readings(bundle, model, objective, sampled(data), has_begun=False, rows=rows)
     model.to(training_device())
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     gradient = f"; {check_gradient(plan, model, data, objective)}" if plan.align else ""
+    if bundle.is_associate or plan.training.is_skipped:
+        return f"this site takes part in the passes only{gradient}"
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
         return f"this machine will train on all of them, {drawn / rows:,.1f} times{gradient}"
     has_time = rows_drawn(plan, rows, 0.0) == drawn

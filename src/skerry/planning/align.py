@@ -15,13 +15,13 @@ from skerry.formats.layout import Layout
 from skerry.formats.plan import AlignSchedule, SitePlan
 from skerry.formats.visits import last_cells
 from skerry.formats.whole import WholeSettings
-from skerry.merge.align.course import LEAST_TURN_PASSES
-from skerry.merge.visits.course import MOST_SHARE
-from skerry.merge.visits.dealing import hub_copies
+from skerry.merge.align.turns.course import LEAST_TURN_PASSES
+from skerry.merge.align.visits.course import MOST_SHARE
+from skerry.merge.align.visits.dealing import hub_copies
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
-from skerry.planning.request import PlanRequest
-from skerry.planning.visits import BLOCK_VALUES, VisitCosts, directions
+from skerry.planning.request import LEAST_TRAINING_SHARE, PlanRequest
+from skerry.planning.visits import BLOCK_VALUES, VisitCosts, directions, settings_for
 from skerry.tensors.correction import correction_bytes
 
 LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
@@ -41,7 +41,6 @@ LEAST_VISITS, MOST_VISITS = 4, 256  # of each cell
 CALM_SHARE = 0.625  # of their time, that visits are planned to fill: at half the pace, four fifths of them still fit
 DIRECTIONS_WORTH = 0.5  # what doubling the directions in a gradient gains, against doubling the visits
 FEWEST_OWNERS = 4  # unless the blocks are of the usual size
-LEAST_TRAINING_SHARE = 0.2  # of the duration
 WHOLE_MERGE_SHARE = 0.5  # whole passes take more only if that buys more of them, or larger blocks
 SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
@@ -187,9 +186,11 @@ def _schedule_visits(
 
     usual = WholeSettings().block_values  # the nearest to it wins a tie
     given = allowance_bytes - kept_bytes, request.offline, request.outage_s
-    hubs = tuple(hub_copies(request.sites).values()) if request.billing == "sent" else ()
+    relays = (site for site in request.associates if site.is_unmetered)
+    copies = hub_copies([*request.sites, *relays]) if request.billing == "sent" else {}
+    hubs = tuple(copies.values()), sum(place >= len(request.sites) for place in copies)
     values = sorted(BLOCK_VALUES, key=lambda each: abs(each - usual))
-    cuts = (VisitCosts(align.layout, costs, WholeSettings(each), *given, hubs) for each in values)
+    cuts = (VisitCosts(align.layout, costs, settings_for(request, each), *given, *hubs) for each in values)
     shared = (each for each in cuts if each.owners >= FEWEST_OWNERS or each.cut.block_values <= usual)
     enough = [each for each in shared if laps_of(each) >= min(LEAST_VISITS, request.most_passes or LEAST_VISITS)]
     if not enough or costs.cells < 2:
@@ -197,7 +198,8 @@ def _schedule_visits(
     visit = max(enough, key=lambda each: laps_of(each) * directions(align.layout, each.cut) ** DIRECTIONS_WORTH)
     laps = laps_of(visit)
     least_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
-    usual_s = most_s - (0 if request.align_s else (1 - LEAST_TRAINING_SHARE - WHOLE_MERGE_SHARE) * request.duration_s)
+    training_share = 0 if request.align_s or request.steps == 0 else 1 - LEAST_TRAINING_SHARE - WHOLE_MERGE_SHARE
+    usual_s = most_s - training_share * request.duration_s
     duration_s = min(most_s, max(min(usual_s, max(TIME_SLACK * least_s, SHORT_RUN_S)), least_s / filled_share(visit)))
     visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request)
     visits = msgspec.structs.replace(visits, result_bytes=result_bytes)

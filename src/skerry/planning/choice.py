@@ -16,11 +16,11 @@ from skerry.planning.visits import directions
 
 Planner = Callable[[PlanRequest], Plan]
 
-ENOUGH_VISITS, ENOUGH_VISITS_IF_LARGE = 300, 200
+ENOUGH_VISITS, ENOUGH_VISITS_IF_LARGE, ENOUGH_VISITS_IN_REFRESH = 300, 200, 80
 LARGE_SITES, LARGE_VALUES = 512, 500_000
 FEW_PASSES, AMPLE_PASSES = 600, 1500  # at the second, doubling them gains half as much as it does at first
 SMALL_CELLS, LARGE_CELLS = (24, 20, 16), (48, 64, 96)
-MEMBERS_WORTH, CUT_WORTH = 0.6, 0.33  # of doubling a pass's members, and a gradient's directions, by that measure
+MEMBERS_WORTH, CUT_WORTH = 0.5, 0.33  # of doubling a pass's members, and a gradient's directions, by that measure
 CLEARLY_BETTER = 1.04
 SPENT_SHARE = 0.65  # of the budget. Many passes that spend less are short of time
 FROZEN_SHARE = 0.1  # of a model's values. Less is taken for buffers
@@ -34,6 +34,7 @@ def chosen(request: PlanRequest, plan_as_asked: Planner) -> Plan:
     """The same bytes buy several times as many sketched passes, which win where whole ones would be few."""
     if request.turns == "auto" and _may_suit_visits(request):
         enough = ENOUGH_VISITS_IF_LARGE if len(request.sites) >= LARGE_SITES else ENOUGH_VISITS
+        enough = ENOUGH_VISITS_IN_REFRESH if request.steps == 0 else enough
         with suppress(BadInput):
             plan = plan_as_asked(replace(request, turns="whole"))
             if plan.align and plan.align.passes(len(plan.cells)) >= enough:

@@ -36,4 +36,5 @@ def rows_drawn(plan: Plan, rows: int, batch_s: float) -> int:
     """How many rows a site trains on in the whole run, with repeats, if a batch takes that long."""
     training, in_time = plan.training, plan.cutoff_s / max(batch_s, 1e-9)
     batches_an_update = max(1, round(rows_an_update(plan, rows) / training.batch_size))
-    return training.batch_size * int(min(in_time, batches_an_update * (site_updates(plan, rows) or in_time)))
+    updates = site_updates(plan, rows)
+    return training.batch_size * int(in_time if updates is None else min(in_time, batches_an_update * updates))

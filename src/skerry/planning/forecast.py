@@ -1,5 +1,7 @@
 """What a plan should cost and how long it should take, if nothing fails."""
 
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 from statistics import median
 
@@ -8,18 +10,21 @@ import numpy as np
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, failures_survived, lost_disks_survived, majority
 from skerry.fleet.units import Price
-from skerry.formats.plan import Plan
+from skerry.formats.plan import Plan, SitePlan
 from skerry.planning.align import AlignCosts
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes
+from skerry.planning.serving import receiving_bytes, result_bytes, serving_bytes
 from skerry.tensors.sizes import Sizes
 
 SPARE_COPIES = 2  # that a keeper may take on for failed peers
-STATES_ON_DISK = 11  # the initial, average and final models, and the two checkpoints that are kept between writes
+STATES_ON_DISK = 13  # the initial, average, current and final models, and the two checkpoints kept between writes
 DATABASE_OVERHEAD = 1.25
 PROGRAM_BYTES = 560_000_000  # of a daemon and a trainer. journal/memory.md counts the copies that they hold
 DAEMONS_MODELS, TRAINING_MODELS, TRAINING_CORES, WHOLE_MODELS, SKETCH_MODELS = 4, 4, 7.5, 6.5, 9
 ROUNDS_IN_MEMORY, PASSES_IN_MEMORY, MOST_OF_PASSES_BYTES = 16, 350, 750_000_000  # fitted to `benchmarks.memory`
+
+Bill = tuple[float, float]  # as forecast, and if all that is allowed were sent
 
 
 @dataclass(frozen=True)
@@ -55,6 +60,8 @@ def forecast(plan: Plan) -> Forecast:
     costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
     sizes = Sizes.of(plan)
     merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
+    served_bytes = len(plan.associates or ()) * costs.bulk_bytes(result_bytes(plan), costs.batch_bytes) // costs.sites
+    merge[Purpose.SPREAD] += served_bytes
     aligning, align_s, align_floor_s = {}, 0.0, 0.0
     if plan.align:
         align = AlignCosts.of(plan.layout, plan.sites, costs, plan.align.sums.correction_bits)
@@ -65,7 +72,7 @@ def forecast(plan: Plan) -> Forecast:
         )
     align_bytes = sum(aligning.values())
     merge_bytes = sum(merge.values()) + align_bytes
-    busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values())
+    busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values()) + served_bytes
     gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
     upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
     by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge, **aligning}
@@ -74,6 +81,7 @@ def forecast(plan: Plan) -> Forecast:
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
     commit_window_s = costs.window_s(floor_s, plan.merge.pieces)
     held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes + plan.budget.seal_bytes
+    held_bytes += serving_bytes(plan, math.ceil(len(plan.associates or ()) / len(plan.cells)))
     visits, window_s = plan.align and plan.align.visits, align_s + commit_window_s
     return Forecast(
         model_bytes=plan.layout.model_bytes,
@@ -102,12 +110,27 @@ def forecast(plan: Plan) -> Forecast:
     )
 
 
-def fleets_bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[float, float]:
-    """As forecast, and if every site sent all that it may. The fleet receives as much as it sends."""
-    metered = [site for site in plan.sites if not site.is_unmetered]
-    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in metered)
-    per_byte = price.per_byte * (2 if billing == "both" else 1)
-    return per_byte * expected.sent_bytes * len(metered), per_byte * most_bytes
+def _sites_bill(plan: Plan, expected: Forecast, site: SitePlan, price: Price, billing: str) -> Bill:
+    """A member receives as much as it sends."""
+    ways, most_bytes = 2 if billing == "both" else 1, site.budget_bytes + plan.link.overlay_bytes
+    sent_bytes = receiving_bytes(plan) if site.role else expected.sent_bytes
+    if site.role == "relays" and plan.align and plan.align.visits:  # it goes on for as long as it has bytes
+        sent_bytes += plan.align.visits.laps * plan.align.visits.change_bytes * len(plan.sites)
+    download_bytes = (ways - 1) * result_bytes(plan) * bool(site.role)
+    per_byte = 0.0 if site.is_unmetered else price.per_byte
+    return per_byte * (ways * min(sent_bytes, most_bytes) + download_bytes), per_byte * (
+        ways * most_bytes + download_bytes
+    )
+
+
+def sites_bills(plan: Plan, expected: Forecast, prices: Mapping[str, Price], billing: str) -> dict[str, Bill]:
+    return {s.name: _sites_bill(plan, expected, s, prices[s.name], billing) for s in plan.everyone if s.name in prices}
+
+
+def fleets_bill(plan: Plan, expected: Forecast, prices: Mapping[str, Price], billing: str) -> Bill:
+    """Of the sites that have a price."""
+    bills = sites_bills(plan, expected, prices, billing).values()
+    return sum(likely for likely, _ in bills), sum(most for _, most in bills)
 
 
 def billed_budget_bytes(plan: Plan) -> int:

@@ -3,7 +3,6 @@
 import math
 import random
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,6 +17,7 @@ MESSAGES = 2  # that each side sends in one exchange
 MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
 GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
 TENSOR_BYTES = 32
+MOST_BYTES_A_VALUE = 0.5  # that a sketch can use in one round
 HELD_BYTES_A_VALUE = 1  # a round's room for buffers that sites must agree on, which may outweigh the weights
 
 MOST_ROUNDS = 1024
@@ -30,16 +30,6 @@ CORE_BYTES_A_VALUE = 30  # of gossip over the whole run, which carries each weig
 ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts in another cell
 PACED_SHARE = 0.8  # of a poor site's gossip. The rest is for its start and its upkeep
 CATCH_UP_PARTS = 8  # a site that is behind fetches the model in this many parts, each from any peer
-
-
-class Turn(NamedTuple):
-    """What a method's exchange can use."""
-
-    most_bytes_a_value: float
-    can_shrink: bool  # whether the exchange fits itself to fewer bytes
-
-
-TURNS: dict[Method, Turn] = {"sketch": Turn(0.5, can_shrink=True), "whole": Turn(4, can_shrink=False)}
 
 
 def plan_gossip(
@@ -57,11 +47,11 @@ def plan_gossip(
     """The best schedule whose `gossip_bytes` fit in the allowance, and whose exchanges fit in the training time."""
     trained = [tensor for tensor in layout.tensors if tensor.trainable and tensor.size]
     values, extra_bytes = sum(tensor.size for tensor in trained), GREETING_BYTES + TENSOR_BYTES * len(trained)
-    if (turn := TURNS.get(method)) is None or not values:
+    if method == "none" or not values:
         return GossipPlan()
     held = sum(tensor.size for tensor in layout.tensors if layout.structure and tensor.name in layout.structure.held)
-    most_bytes = extra_bytes + int(turn.most_bytes_a_value * values) + HELD_BYTES_A_VALUE * held
-    least_bytes = min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes) if turn.can_shrink else most_bytes
+    most_bytes = extra_bytes + int(MOST_BYTES_A_VALUE * values) + HELD_BYTES_A_VALUE * held
+    least_bytes = min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes)
 
     allowance_bytes = min(allowance_bytes, int(training_s * up_bytes_s / 3))  # the two sides take turns
     wire_share, fixed_bytes = _wire_share(packet_overhead_bytes), _fixed_bytes(packet_overhead_bytes)
@@ -77,9 +67,8 @@ def plan_gossip(
     round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
     core_values = rounds * round_bytes // CORE_BYTES_A_VALUE
     buffers_bytes = round_bytes if any(not tensor.trainable for tensor in layout.own_tensors) else 0
-    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + round_bytes + buffers_bytes)
-    is_wide = turn.can_shrink and core_values < values
-    return replace(plan, core_values=core_values if core else 0) if is_wide else plan
+    plan = GossipPlan("sketch", rounds, round_bytes, turn_bytes=most_bytes + values + round_bytes + buffers_bytes)
+    return replace(plan, core_values=core_values if core else 0) if core_values < values else plan
 
 
 def gossip_bytes(gossip: GossipPlan, packet_overhead_bytes: int = 0) -> int:
@@ -90,7 +79,7 @@ def gossip_bytes(gossip: GossipPlan, packet_overhead_bytes: int = 0) -> int:
 
 def paced_bytes(plan: Plan, site: int) -> float:
     """What is released evenly over the training time, for a site that cannot pay for every round."""
-    share = plan.budget.share(plan.sites[site].budget_bytes)
+    share = plan.budget.share(plan.site(site).budget_bytes)
     return PACED_SHARE * share * gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes) if share < 1 else 0.0
 
 

@@ -16,12 +16,13 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import LEAST_OBSERVER_BYTES, AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
-from skerry.planning.align import LEAST_TRAINING_SHARE, AlignCosts, schedule_align
+from skerry.planning.align import AlignCosts, schedule_align
 from skerry.planning.buffers import held_in
 from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes, plan_gossip
-from skerry.planning.request import PlanRequest
+from skerry.planning.request import LEAST_TRAINING_SHARE, PlanRequest
+from skerry.planning.serving import members_part_bytes
 from skerry.tensors.sizes import Sizes
 
 PIECES_A_COLUMN, ENOUGH_PIECES = 8, 128
@@ -61,7 +62,7 @@ class Options:
         )
         fewest = min(PIECES_A_COLUMN * costs.columns, ENOUGH_PIECES)
         fewest = max(fewest, math.ceil(request.layout.size / MOST_VALUES_A_PIECE))
-        self._pieces = Topology(request.cells).piece_count(fewest)
+        self._pieces = Topology(request.cells).piece_count(1 if request.steps == 0 else fewest)
         self._batch_bytes = costs.batch_bytes
         self._align = AlignCosts.of(request.layout, request.sites, costs, request.correction_bits)
         # Two losses in a row silence a TCP connection for nine round trips.
@@ -79,7 +80,7 @@ class Options:
         if self._request.align and not option.plan.align:
             option = self._with_core(bits, aligning=False)
         lacking_bytes = round(LEAST_LEARNING_MODELS * self._request.layout.model_bytes) - option.learning_bytes
-        learns = not self._request.trained_core_values
+        learns = not self._request.trained_core_values and bits != 0
         if learns and lacking_bytes > 0 and option.spare_bytes >= 0 and self._at(bits, 0, False).spare_bytes < 0:
             return replace(option, spare_bytes=-lacking_bytes)
         return option
@@ -107,6 +108,8 @@ class Options:
 
         held_back_bytes = budget.untouched_bytes + budget.last_reserve_bytes + budget.merge_bytes
         held_back_bytes += budget.observer_bytes + budget.seal_bytes
+        result_bytes = sizes.total_bytes(costs.sites) + self._align.final_bytes * aligning
+        held_back_bytes += members_part_bytes(costs, result_bytes, math.ceil(len(request.associates) / costs.cells))
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
         budget, extra_bytes = self._with_extras(budget, layout, sizes, left_bytes - (request.gossip_bytes or 0))
@@ -118,13 +121,15 @@ class Options:
         gossip, align = self._share(left_bytes, slack_bytes, lead_bytes, budget.observer_bytes, commit_s, align_s)
         align_bytes = max(0, align.allowance_bytes - slack_bytes) if align else 0
         cutoff_s = commit_s - (align.duration_s if align else 0)
+        if request.steps == 0:  # late sites get what time the passes cannot use, up to that of a run which trains
+            cutoff_s = min(cutoff_s, LEAST_TRAINING_SHARE * request.duration_s)
         spare_bytes = left_bytes - align_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
         budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes, align_bytes=align_bytes)
         return Option(
             self._plan(cutoff_s, gossip, align, merge, budget),
             spare_bytes=spare_bytes,
-            least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
+            least_duration_s=closing_s / (1 - request.least_training_s / request.duration_s),
             learning_bytes=left_bytes,
             upkeep_bytes=costs.catch_up_bytes,
         )
@@ -162,9 +167,10 @@ class Options:
     def _align_s(self, closing_s: float, window_s: float) -> float:
         """The most time for aligning and the seal."""
         duration_s, asked_s = self._request.duration_s, self._request.align_s
-        merge_s = (1 - LEAST_TRAINING_SHARE if self._request.turns == "whole" else MERGE_SHARE) * duration_s
+        most_s = duration_s - self._request.least_training_s
+        merge_s = most_s if self._request.turns == "whole" or self._request.steps == 0 else MERGE_SHARE * duration_s
         usual_s = max(merge_s - closing_s, min(merge_s, SHORT_MERGE_S) - window_s)
-        return min(usual_s if asked_s is None else asked_s, (1 - LEAST_TRAINING_SHARE) * duration_s - closing_s)
+        return min(usual_s if asked_s is None else asked_s, most_s - closing_s)
 
     def _share(
         self, left_bytes: int, slack_bytes: int, lead_bytes: int, observer_bytes: int, commit_s: float, align_s: float
@@ -239,7 +245,7 @@ class Options:
 
     def _gossip(self, allowance_bytes: int, cutoff_s: float) -> GossipPlan:
         request = self._request
-        if cutoff_s <= 0:
+        if cutoff_s <= 0 or request.steps == 0:
             return GossipPlan()
         return plan_gossip(
             request.layout,

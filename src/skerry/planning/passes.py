@@ -5,7 +5,7 @@ import math
 from msgspec.structs import replace
 
 from skerry.formats.align import SumSize
-from skerry.merge.align.tree import SUBSTITUTES
+from skerry.merge.align.turns.tree import SUBSTITUTES
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.planning.costs import Costs
 

@@ -25,6 +25,7 @@ from skerry.planning.core import with_core_of
 from skerry.planning.gossip import PACED_SHARE
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
+from skerry.planning.serving import as_associate
 
 LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
 LEAST_ROUNDS = 16  # and of gossip's rounds
@@ -40,6 +41,8 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
     try:
         check_one_relay(fleet.overlay)
         request = request_of(fleet, layout, initial_digest, parent)
+        if request.steps == request.align_s == 0:
+            raise BadInput("merge.align_time: with training.steps = 0, the passes are all that a run does. Delete it")
         return _aligning_plan(request) if request.align and request.align_s != 0 else plan_for(request)
     except BadInput as error:
         raise BadInput(f"{fleet.path}: {error}") from None
@@ -70,7 +73,7 @@ def _plan_as_asked(request: PlanRequest) -> Plan:
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core_of(request.layout, option.plan.gossip)
     )
-    updates = None if request.steps else plan_updates(plan.gossip, plan.cutoff_s)
+    updates = plan_updates(plan.gossip, plan.cutoff_s) if request.steps is None else None
     training = msgspec.structs.replace(
         plan.training,
         updates=updates,
@@ -82,7 +85,8 @@ def _plan_as_asked(request: PlanRequest) -> Plan:
         keep_outliers=request.keep_outliers,
         personalise=request.personalise or msgspec.UNSET,
     )
-    plan = msgspec.structs.replace(plan, training=training)
+    associates = tuple(as_associate(plan, site) for site in request.associates)
+    plan = msgspec.structs.replace(plan, training=training, associates=associates or msgspec.UNSET)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
     return msgspec.json.decode(msgspec.json.encode(plan), type=Plan)
 
@@ -129,6 +133,8 @@ def commit_bits(sites: int) -> float:
 
 
 def _bits(request: PlanRequest) -> float | None:
+    if request.steps == 0:
+        return 0.0
     if request.precision is None:
         return round(commit_bits(len(request.sites)), 1)
     return None if request.precision == "lossless" else request.precision
@@ -153,7 +159,7 @@ def _refusal(request: PlanRequest, enough: PlanRequest) -> str:
     problems = problems or ["run.budget and run.duration leave no room for aligning. Raise both by far."]
     if merges and request.turns == "whole":
         problems.append('Or set turns = "auto" under [merge], whose passes may need less.')
-    elif merges:
+    elif merges and request.steps != 0:
         problems.append(
             "Or set align = false under [merge] to take the plain average, which can be useless if sites' data differ."
         )
@@ -178,7 +184,7 @@ def _budget_problem(request: PlanRequest, least_bytes: int) -> str:
     bits = (option := _poorest_option(request)).plan.merge.bits
     merge = "a lossless merge" if bits is None else f"a merge in {bits:g} bits"
     gossip = f" and {format_bytes(request.gossip_bytes)} of gossip" if request.gossip_bytes else " and a useful model"
-    needs = merge + gossip if option.spare_bytes < 0 else "aligning"
+    needs = merge + gossip if option.spare_bytes < 0 and bits != 0 else "aligning"
     return (
         f"{_budgets_below(request, least_bytes)}: {format_bytes(_least_bytes(request))} cannot pay for {needs}."
         f" Make it at least {format_bytes(_rounded_up(least_bytes))}"

@@ -5,16 +5,22 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from skerry.errors import BadInput
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Fleet, Precision, Turns
+from skerry.fleet.roster import Site
 from skerry.formats.gossip import Method
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Kind, SitePlan, Withhold
+from skerry.formats.plan import Kind, SitePlan, SiteRole, Withhold
 from skerry.formats.score import Metric
 
 USUAL_BUDGET_MODELS = 5
 MANY_SITES = 128  # whose cells make so many passes in turn that the average counts for little
+AMPLE_MODELS = 2500  # of all sites together, from which a bit of the result is worth its passes: journal/result-bits.md
+LEAST_TRAINING_SHARE = 0.2  # of the duration
+READING_SHARE, READING_S = 0.03, 600.0  # in its place with `steps = 0`, for sites to start and read their rows
 POOR_SHARE = 0.2  # of the sites: these may have less than the budget that the plan is made for
 
 
@@ -39,6 +45,7 @@ class Split:
     visit_rows: int = 0  # the most that a member takes in a whole pass; 0 goes by the model's size
     shift_cells: int = 4  # the fewest that rotate at a time in whole passes; with 0, all do (journal/shifts.md)
     shift_laps: int = 28  # the fewest with shifts. At 14, their fine changes would cost a sixth of the passes
+    damped_shift_laps: int = 16  # in its place for a damped step, which gains more by them
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,6 +58,7 @@ class PlanRequest:
     initial_digest: str
     duration_s: float
     round_trip_s: float
+    associates: tuple[SitePlan, ...] = ()
     seed: int = 0
     start_unix_s: float = 0.0
     parent: str | None = None
@@ -96,6 +104,11 @@ class PlanRequest:
         return metered[int(POOR_SHARE * len(metered))]
 
     @property
+    def least_training_s(self) -> float:
+        usual_s = LEAST_TRAINING_SHARE * self.duration_s
+        return min(usual_s, max(READING_S, READING_SHARE * self.duration_s)) if self.steps == 0 else usual_s
+
+    @property
     def gossip_share(self) -> float:
         return self.split.whole_gossip_share if self.turns == "whole" else self.split.gossip_share
 
@@ -103,19 +116,23 @@ class PlanRequest:
     def correction_bits(self) -> float:
         """One more for each doubling of the budget. Each bit of the result costs whole passes 0.08 models."""
         models = self.usual_budget_bytes / self.layout.model_bytes
-        is_lean = self.turns == "whole" and len(self.sites) >= MANY_SITES
+        is_lean = self.turns == "whole" and (len(self.sites) >= MANY_SITES or self.steps == 0)
         bits, least = (self.split.whole_correction_bits, 0.5) if is_lean else (self.split.correction_bits, 1.0)
+        bits += is_lean and models * len(self.sites) >= AMPLE_MODELS
         return bits + round(math.log2(min(max(least, models / USUAL_BUDGET_MODELS), 8)), 1)
+
+
+def site_plan(site: Site, model_bytes: int, role: SiteRole | UnsetType = UNSET) -> SitePlan:
+    budget_bytes = site.budget.to_bytes(model_bytes)
+    return SitePlan(site.name, site.region, budget_bytes, site.up_bytes_s, site.down_bytes_s, role=role)
 
 
 def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> PlanRequest:
     model_bytes = layout.model_bytes
     return PlanRequest(
         name=fleet.run.name,
-        sites=tuple(
-            SitePlan(site.name, site.region, site.budget.to_bytes(model_bytes), site.up_bytes_s, site.down_bytes_s)
-            for site in fleet.sites
-        ),
+        sites=tuple(site_plan(site, model_bytes) for site in fleet.sites),
+        associates=tuple(site_plan(site, model_bytes, site.role) for site in fleet.associates),
         layout=layout if fleet.training.standardize else layout.unscaled,
         initial_digest=initial_digest,
         duration_s=fleet.run.duration_s,

@@ -6,14 +6,15 @@ from functools import cached_property
 from typing import NamedTuple
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.visits import LINK_SHARE, VisitPlan
-from skerry.formats.whole import PaceSettings, WholeSettings
-from skerry.merge.visits.dealing import MOST_HUBS
+from skerry.formats.whole import CodingSettings, PaceSettings, StepSettings, WholeSettings
+from skerry.merge.align.visits.dealing import MOST_HUBS
 from skerry.planning.costs import Costs
-from skerry.planning.request import PlanRequest
-from skerry.whole.cutting import block_shapes, runs
+from skerry.planning.request import MANY_SITES, PlanRequest
+from skerry.tensors.cutting import block_shapes, runs
 
 
 class Payloads(NamedTuple):
@@ -23,10 +24,9 @@ class Payloads(NamedTuple):
     total: float
 
 
-_CODING = WholeSettings().coding
-_CHANGE_BITS = math.log2(4.13 / _CODING.down_grid / (1 + _CODING.dead_zone / 2))
-MATRIX_BITS = Payloads(_CHANGE_BITS, 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits, _CODING.momentum_bits)
-VECTOR_BITS = Payloads(4.5, 5, 16, 12)  # for each weight too
+VECTOR_BITS = Payloads(4.5, 5, 16, 12)  # for each weight
+STEEP_BITS = 1.5  # that steep directions add to a matrix's state
+UNBOOSTED_PASSES, MOST_BOOST = 1800, 2.2  # fewer passes take longer steps, by the root: journal/steep-directions.md
 BLOCK_BYTES = 40  # of headers, in each message
 CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton
 HANDSHAKES_A_CELL = 12  # with the last cell's owners, if members own the lots
@@ -42,8 +42,25 @@ OUTAGE_DELAY = 2.7  # of a visit, for each share of the time offline, if outages
 ABSENCE_SHARE = 0.03  # of the passes' time
 CODING_S_A_VALUE = 1e-7
 USUAL_ROWS, VALUES_A_ROW = 2048, 1024  # a larger model gets no more passes, so each takes more rows (journal/size.md)
+NEEDED_ROWS, ROWS_FILL = 0.25, 0.85  # for that share of those rows, visits may fill this share of their time
 # A larger block would take its owner over 0.3 GB and 20 s a step: journal/whole-matrices.md
 BLOCK_VALUES = tuple(round(2 ** (halves / 2)) for halves in range(28, 45))
+
+
+def settings_for(request: PlanRequest, most_values: int) -> WholeSettings:
+    """Damping has not been tried from a parent, and gains a small fleet little. It needs finer views."""
+    if len(request.sites) < MANY_SITES or request.parent:
+        return WholeSettings(most_values, pace=PaceSettings(has_parent=request.parent is not None))
+    coding = CodingSettings(up_bits=0.6, factor_bits=2.5, kept=0.95, down_grid=1.55)
+    return WholeSettings(most_values, coding=coding, step=StepSettings(momentum=0.9, fresh=0.2, damping=1.0))
+
+
+def _matrix_bits(settings: WholeSettings) -> Payloads:
+    """For each weight."""
+    coding = settings.coding
+    change = math.log2(4.13 / coding.down_grid / (1 + coding.dead_zone / 2))
+    state = 9 + coding.momentum_bits + STEEP_BITS * bool(settings.step.damping)
+    return Payloads(change, 1.17 * coding.up_bits, state, coding.momentum_bits)
 
 
 def directions(layout: Layout, cut: WholeSettings) -> float:
@@ -66,6 +83,7 @@ class VisitCosts:
     offline: float = 0.0  # the share of the time
     outage_s: float | None = None
     hubs: tuple[float, ...] = ()  # the changes that each unmetered site can send in a visit
+    relays: int = 0  # those among them that are in no cell, and so own no lot
 
     @cached_property
     def _values(self) -> int:
@@ -83,7 +101,8 @@ class VisitCosts:
     @cached_property
     def payload_bytes(self) -> Payloads:
         values = sum(map(math.prod, self._matrices))
-        bits = (values * m + (self._values - values) * v for m, v in zip(MATRIX_BITS, VECTOR_BITS, strict=True))
+        pairs = zip(_matrix_bits(self.cut), VECTOR_BITS, strict=True)
+        bits = (values * matrix + (self._values - values) * vector for matrix, vector in pairs)
         return Payloads(*(each / 8 + BLOCK_BYTES * self.blocks for each in bits))
 
     @cached_property
@@ -121,7 +140,8 @@ class VisitCosts:
         """The mean member's part in what keeps the states."""
         if not self.is_standing:
             return self._for_a_member(self._visiting_bytes)
-        return self._for_a_member(self._standing_bytes * max(0.0, 1 - len(self.hubs) / self.owners))  # hubs own first
+        unmetered_share = min(1.0, (len(self.hubs) - self.relays) / self.owners)  # of the lots, since hubs own first
+        return self._for_a_member(self._standing_bytes * (1 - unmetered_share))
 
     @property
     def floor_s(self) -> float:
@@ -142,15 +162,23 @@ class VisitCosts:
         return 1 + OUTAGE_DELAY * self.offline * min(1.0, math.sqrt(visit_s / (self.outage_s or visit_s)))
 
     def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, request: PlanRequest) -> VisitPlan:
-        """`work_s` is the least time for a gradient. Its rows may take a share of the time that is spare."""
+        """`work_s` is the least time for a gradient. Its rows may take a share of the time that is spare.
+
+        More than a quarter of a visit would make a slow member miss the steps of quick ones.
+        """
         least_s, split = self.duration_s(work_s), request.split
         rows = split.visit_rows or max(USUAL_ROWS, self._values // VALUES_A_ROW)
         spare_s = max(0.0, duration_s / (laps * self.costs.cells) / self.delay(least_s) - least_s)
-        gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
-        visit_s = self.duration_s(min(gradient_s, max(work_s, ROW_S_A_VALUE * rows * self._values)))
+        rows_s, filling_s = ROW_S_A_VALUE * rows * self._values, ROWS_FILL * (least_s + spare_s) - least_s
+        least_gradient_s = work_s + min(spare_s / 4, max(1.0, least_s / 2))
+        gradient_s = max(least_gradient_s, min(NEEDED_ROWS * rows_s, work_s + min(filling_s, least_s / 4)))
+        visit_s = self.duration_s(min(gradient_s, max(work_s, rows_s)))
         outage_s = min(self.outage_s or 0, spare_s * laps * self.costs.cells / 4)  # the average may wait four of them
         change_bytes, gradient_bytes, state_bytes, total_bytes = map(round, self.payload_bytes)
-        has_shifts = 0 < 2 * split.shift_cells <= self.costs.cells and laps >= split.shift_laps and not request.parent
+        shift_laps = min(split.shift_laps, split.damped_shift_laps) if self.cut.step.damping else split.shift_laps
+        has_shifts = 0 < 2 * split.shift_cells <= self.costs.cells and laps >= shift_laps and not request.parent
+        boost = min(MOST_BOOST, max(1.0, round(math.sqrt(UNBOOSTED_PASSES / (laps * self.costs.cells)), 2)))
+        pace = replace(self.cut.pace, least_boost=boost if self.cut.step.damping else UNSET)
         return VisitPlan(
             laps=laps,
             change_bytes=change_bytes,
@@ -162,9 +190,10 @@ class VisitCosts:
             gradient_s=gradient_s,
             duration_s=duration_s,
             rows=rows,
-            settings=WholeSettings(self.cut.most_values, pace=PaceSettings(has_parent=request.parent is not None)),
+            settings=replace(self.cut, pace=pace),
             absence_s=UNSET if request.grace_s else max(ABSENCE_SHARE * duration_s, outage_s),
             standby_bytes=total_bytes if self.is_standing else UNSET,
+            least_gradient_s=least_gradient_s if least_gradient_s < gradient_s else UNSET,
             hub_share=self.hub_share or UNSET,
             shift_cells=split.shift_cells if has_shifts else UNSET,
         )

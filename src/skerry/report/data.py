@@ -97,7 +97,9 @@ def _rehearsal(folder: Path) -> RunData:
             for fault in run.faults
             if fault.site == site.name and fault.action == "begin"
         ]
-        sites.append(SiteData(planned, site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults))
+        sites.append(
+            SiteData(run.terms.applied(planned), site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults)
+        )
     summary = read_json(path, Summary) if (path := folder / record.SUMMARY_FILE).is_file() else None
     return RunData(run.plan, verify(folder), sites, summary, record.scores_in(run.document(record.BASELINE_FILE)))
 
@@ -108,6 +110,6 @@ def _fetched(folder: FetchedFolder) -> RunData:
         SiteData(site, snapshot, snapshot.site.bytes_spent, snapshot.site.bytes_by_purpose)
         if (snapshot := snapshots.get(site.name))
         else SiteData(site, None, 0, {})
-        for site in plan.sites
+        for site in map(folder.terms().applied, plan.sites)
     ]
     return RunData(as_ordered(plan, (snapshot.site for snapshot in snapshots.values())), verify(folder.path), sites)

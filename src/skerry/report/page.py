@@ -8,12 +8,16 @@ import jinja2
 from skerry.budget.meter import COMMIT_PURPOSES, MERGE_PURPOSES
 from skerry.daemon.snapshot import withheld_scores
 from skerry.fleet.units import format_bytes, format_duration, format_time
+from skerry.formats.lineage import shapers_in
+from skerry.formats.manifest import ancestry
 from skerry.planning.forecast import forecast
 from skerry.report.data import RunData, SiteData
 from skerry.report.drawing import MOST_NAMED
 from skerry.report.plots import draw_plots
 from skerry.report.scorecard import sections
+from skerry.report.scores import explained_scores
 from skerry.verify.findings import not_judged
+from skerry.verify.signoff import signoff
 from skerry.verify.summary import merge_floor_s
 from skerry.verify.wording import NOT_JUDGED, describe_losses, seal_rows
 
@@ -41,11 +45,14 @@ def render_page(run: RunData) -> str:
         "by_name": dict,
     }
     manifest, card = run.verdict.manifest, run.verdict.scorecard
-    rows = seal_rows(withheld_scores(run.plan, manifest, (site.snapshot for site in run.sites)), None, card)
+    rows = seal_rows(withheld := withheld_scores(run.plan, manifest, (x.snapshot for x in run.sites)), None, card)
     return environment.get_template("page.html").render(
         run=run,
         manifest=manifest,
         contributors={entry.site: entry for entry in manifest.contributors} if manifest else {},
+        signoff=signoff(run.verdict),
+        scores=[*explained_scores(run, withheld)] if manifest else [],
+        parents=[*shapers_in(ancestry(manifest))][-2::-1] if manifest else [],
         headlines=_headlines(run),
         seal_rows=[row for row in rows if row[0] != NOT_JUDGED],
         sections=sections(card) if card else [],

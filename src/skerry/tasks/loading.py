@@ -88,10 +88,11 @@ class Task:
             raise BadInput(f"{name} predicts Other(), which has no default loss. Define loss(model, batch).")
         self.project: Callable[[nn.Module], object] | None = self._hook("project")
         self.is_balanced = False  # that metric counts all classes alike, and the loss is skerry's, which must do so too
-        self.has_any_class_anywhere = getattr(module, "ANY_CLASS_ANYWHERE", False)  # see `whole.class_mix`
+        self.has_any_class_anywhere = getattr(module, "ANY_CLASS_ANYWHERE", False)  # see `passes.source.class_mix`
         if self.has_any_class_anywhere not in (True, False):
             raise BadInput(f"{name}: ANY_CLASS_ANYWHERE must be True or False.")
         self.fleet_mix: Callable[[], FleetMix] = FleetMix  # known once the fleet has trained
+        self.recorded_without: Callable[[str], int] = lambda _: 0  # the rows in that mix, if it lacks the named site's
         self.names: list[Names] = []  # of the tables that it has asked `read_rows` for so far
         self.shapes: list[tuple[int, ...]] = []  # of a row's parts, once it has returned arrays
         self.targets = Targets(self.build_model, lambda: self.meaning)

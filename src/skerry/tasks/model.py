@@ -13,6 +13,7 @@ from typing import Any
 import ml_dtypes
 import numpy as np
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
@@ -34,9 +35,9 @@ from skerry.tasks.lineage.inheritance import Heir
 from skerry.tasks.lineage.parent import Parent
 from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
-from skerry.tasks.observers import start_observers
+from skerry.tasks.observers import WEIGHTS, quantizers_in, start_observers
 from skerry.tasks.overlaps import check_no_overlaps
-from skerry.tasks.planned_scales import Sample, frozen, has_new_scale, measured, samples, stated
+from skerry.tasks.planned_scales import Sample, frozen, has_new_scale, measured, samples, stated, within_clamp
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.ranges.slopes import slopes_of
 from skerry.tasks.scaling.scaler import OutputScaler
@@ -91,7 +92,8 @@ def initial_model(
     if parent:
         load_state(model, parent.state(layout_of(model)))
     layout = with_stated(layout_of(model), task.contract, model)
-    layout = traced(layout, model, task.traced_loss, [partial(_first_batch, source) for source in sources])
+    readers = [partial(_first_batch, source) for source in sources]
+    layout = traced(layout, model, task.traced_loss, [*readers, partial(_named_batch, task)])
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize or isinstance(model, Standardized) else layout.unscaled
     if parent:
@@ -121,17 +123,19 @@ def _with_scales(
     """Also returns the batches that they suit. Weights that were trained in unknown scales get measured ones."""
     own, inherited = stated(model, layout), parent.scales_for(layout) if parent else {}
     found, sample = measured(task, convert(model, layout), read)
+    only_new = bool((layout.inheritance.added or layout.inheritance.outputs) and not (sample or found))
+    if only_new and (inputs := Inputs.of(model, layout.probe)):
+        found = within_clamp(model, inputs.shaped(model, [row_shape(names) for names in task.names][:1]))
     release(model)
     given = own | {name: each for name, each in inherited.items() if parent and parent.records(name)}
     given = {name: found.get(name, ()) for name in inherited} | given
     if inherited and parent and not parent.scales:
         loaded = {each.weights[0][0] for each in layout.scalings}
     is_unlike = bool(layout.inheritance.unlike)
-    scalings = (
-        frozen(x, given, found, parent.news_in(layout, x) if parent else (), is_unlike) for x in layout.scalings
-    )
+    news = {x.name: parent.news_in(layout, x) if parent else () for x in layout.scalings}
+    scalings = (frozen(x, given, found, news[x.name], is_unlike, only_new=only_new) for x in layout.scalings)
     layout = layout.with_scalings(x for x in scalings if x.given or not (x.name in given or x.weights[0][0] in loaded))
-    if parent and not is_unlike and any(has_new_scale(x, parent.news_in(layout, x)) for x in layout.scalings):
+    if parent and not is_unlike and any(has_new_scale(x, news[x.name]) for x in layout.scalings):
         unlike = "a column that the parent knew only at rest has a new scale"
         layout = replace(layout, inherited=replace(layout.inheritance, unlike=unlike))
     return layout, sample
@@ -271,6 +275,8 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
             raise BadInput(f"{init_from or task.name}: the initial {name} holds NaN. Start from finite weights.")
     if (parent := parent_of(task.build_model(), init_from) if init_from else None) and parent.changes:
         log.warning("%s", parent.changes)
+    if parent and parent.ancestors[-1].is_unsealed:
+        log.warning("init_from: %s is unsealed, so no fleet has judged it. Prefer its run's final model.", init_from)
     if unlike := layout.inheritance.unlike:
         log.warning(UNLIKE, unlike)
     if parent and not parent.form.keeps_rows:
@@ -317,18 +323,12 @@ def layout_of(model: nn.Module) -> Layout:
     check_no_overlaps(model.state_dict(keep_vars=True))
     if not any(tensor.requires_grad for tensor, _ in tied.values()):
         raise BadInput("The model has nothing to train. Give it at least one parameter that requires a gradient.")
-    return Layout(
-        tuple(
-            TensorSpec(
-                name,
-                tuple(tensor.shape),
-                str(tensor.dtype).removeprefix("torch."),
-                tensor.requires_grad,
-                tuple(aliases),
-            )
-            for tensor, (name, *aliases) in tied.values()
-        )
+    tensors = tuple(
+        TensorSpec(name, tuple(each.shape), str(each.dtype).removeprefix("torch."), each.requires_grad, tuple(aliases))
+        for each, (name, *aliases) in tied.values()
     )
+    zero_points = (f"{path}.zero_point" for path in quantizers_in(model) if not path.endswith(WEIGHTS))
+    return Layout(tensors, zero_points=tuple(zero_points) or UNSET)
 
 
 def tensors_of(model: nn.Module) -> dict[str, Tensor]:
@@ -402,6 +402,10 @@ def _any_batch(task: Task, sources: Sequence[Callable[[], Data | None]]) -> tupl
 
 def _first_batch(read: Callable[[], Data | None]) -> object:
     return None if (data := read()) is None else next(shuffled(data, ROWS, [0]))
+
+
+def _named_batch(task: Task) -> list[Tensor]:
+    return [torch.zeros(ROWS, *row_shape(task.names[0]))]
 
 
 def build_seeded(task: Task, seed: int) -> nn.Module:

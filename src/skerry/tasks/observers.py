@@ -9,6 +9,8 @@ from typing import Any
 import torch
 from torch import nn
 
+WEIGHTS = "weight_fake_quant"
+
 
 def start_observers(model: nn.Module) -> nn.Module:
     """In place. Each weight is observed once. Other ranges start at 0, which a quantized range always holds."""
@@ -16,7 +18,7 @@ def start_observers(model: nn.Module) -> nn.Module:
         return model
     with torch.no_grad():
         for module in model.modules():
-            if isinstance(quantize := getattr(module, "weight_fake_quant", None), nn.Module):
+            if isinstance(quantize := getattr(module, WEIGHTS, None), nn.Module):
                 quantize(module.weight)
                 if not getattr(quantize, "fake_quant_enabled", True):  # it has sized these, and not filled them
                     quantize.get_buffer("scale").fill_(1)

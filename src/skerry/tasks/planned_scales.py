@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, product
 from typing import Any
 
 import numpy as np
@@ -12,14 +12,17 @@ from msgspec.structs import replace
 from torch import nn
 
 from skerry.data.batches import Data
+from skerry.data.devices import tolerated
 from skerry.errors import BadInput, RunFailed
 from skerry.formats.layout import Layout
 from skerry.formats.structure import Scaling
 from skerry.tasks.conversion import scalers_of
+from skerry.tasks.lineage import fingerprint
 from skerry.tasks.loading import Task
-from skerry.tasks.ranges.measuring import Met, met_in, moments, sampled, scales_of, without_far
+from skerry.tasks.ranges.measuring import Inputs, Met, met_in, moments, sampled, scales_of, without_far
 from skerry.tasks.scaling.far import LEAST_SITES, are_near
-from skerry.tasks.scaling.standardized import Units, clamps_in
+from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.scaling.standardized import SPREADS, Units, clamps_in
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales, is_identity
 
@@ -27,8 +30,8 @@ ALIVE = 16.0  # times wider, for a column that still holds the parent's readings
 STALE = 8.0  # times wider or narrower
 
 FAR_SITES = (
-    "%d of the %d sites that were read are far from the others, and will not train. If their readings are right, "
-    "state ranges that cover all sites: see docs/models.md."
+    "%d of the %d samples that were read, from sites and any heldout(), are far from the others. A site with such rows "
+    "will not train. If its readings are right, state ranges that cover all sites: see docs/models.md."
 )
 
 Sample = list[Any]
@@ -55,7 +58,8 @@ def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scal
     It stops early if the first few samples are about standard. A site that is far from the rest has no say.
     """
     found = [(sample, met_in(model, task.meaning, sample)) for sample in islice(read, LEAST_SITES)]
-    if clamps_in(model) or not all(is_identity(x) for _, met in found for x in _pooled(model, [met]).values()):
+    first = (np.array(each) for _, met in found for each in _pooled(model, [met]).values())
+    if clamps_in(model) or not all(map(is_identity, first)):
         found += [(sample, met_in(model, task.meaning, sample)) for sample in read]
     is_near = np.ones(len(found), bool)
     for layer in set.intersection(*({*met} for _, met in found)) if found else ():
@@ -63,13 +67,24 @@ def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scal
     if 0 < (far := int((~is_near).sum())) < len(found):
         log.warning(FAR_SITES, far, len(found))
     found = [each for each, counts in zip(found, is_near, strict=True) if counts] or found
-    scales = {
-        name: tuple(map(tuple, each.tolist())) for name, each in _pooled(model, [met for _, met in found]).items()
-    }
-    return scales, [batch for turn in zip(*(sample for sample, _ in found), strict=False) for batch in turn]
+    turns = zip(*(sample for sample, _ in found), strict=False)
+    return _pooled(model, [met for _, met in found]), [batch for turn in turns for batch in turn]
 
 
-def _pooled(model: nn.Module, found: Sequence[Met]) -> dict[str, Any]:
+def within_clamp(model: nn.Module, inputs: fingerprint.Inputs) -> Scales:
+    """Where no row can be read: those of readings one spread to each side of the middle of the stated ranges."""
+    found, last = Inputs(model), [each for each in scalers_of(model) if isinstance(each, OutputScaler)]
+    for clamp, side in product(clamps_in(model), (-1, 1)):
+        readings = torch.empty_like(inputs.tensors[0]).copy_(clamp.limits[0].lerp(clamp.limits[1], 0.5 + side / 6))
+        with tolerated(), found.recording():
+            inputs.with_tensor(0, readings).outputs(model)
+        wanted = np.array([(low + high) / 2 + side * (high - low) / SPREADS for low, high in clamp.targets])
+        if [each.scaling.size for each in last] == [len(wanted)]:
+            found.rows[last[0]].append(wanted[None])
+    return _pooled(model, [found.met])
+
+
+def _pooled(model: nn.Module, found: Sequence[Met]) -> Scales:
     pooled = {}
     for scaler in scalers_of(model):
         if isinstance(scaler.layer, Units) and scaler.layer.stated:
@@ -79,7 +94,7 @@ def _pooled(model: nn.Module, found: Sequence[Met]) -> dict[str, Any]:
             if scaler.scaling.outputs and not scaler.scaling.shifts:
                 means, spreads = 0 * means + 0.0, np.hypot(means, spreads)
             pooled[scaler.scaling.name] = np.array([means, spreads], np.float32)
-    return pooled
+    return {name: tuple(map(tuple, each.tolist())) for name, each in pooled.items()}
 
 
 def stated(model: nn.Module, layout: Layout) -> Scales:
@@ -101,7 +116,9 @@ def has_new_scale(scaling: Scaling, new: Sequence[int]) -> bool:
     return bool(np.delete(np.array(scaling.planned) != np.array(scaling.given), [*new], 1).any())
 
 
-def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool) -> Scaling:
+def frozen(
+    scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int], is_unlike: bool, *, only_new: bool
+) -> Scaling:
     """The weights that a layer is `given` keep their scales. Only its `new` columns take measured ones.
 
     So does a column that no longer fits, if the parent only knew it at rest, or if the run `is_unlike` its
@@ -115,5 +132,6 @@ def frozen(scaling: Scaling, given: Scales, measured: Scales, new: Sequence[int]
     is_stale &= is_unlike | ((before[1] == 1) & (not is_identity(before)))
     if scaling.modules not in (("features",), ("targets",)):  # whose stated ranges may be of any width
         is_stale |= (scales[1] > ALIVE * before[1]) & (np.abs(scales[0] - before[0]) < 2 * scales[1])
-    scales = np.where(np.isin(np.arange(scaling.size), new) | is_stale, scales, before) if scaling.given else scales
+    is_new = np.isin(np.arange(scaling.size), new) | (is_stale & (not only_new))
+    scales = np.where(is_new, scales, before) if scaling.given else scales
     return scaling if (scales == before).all() else replace(scaling, planned=tuple(map(tuple, scales.tolist())))

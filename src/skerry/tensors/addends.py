@@ -36,16 +36,17 @@ class Addend:
 
 
 def add(addends: Sequence[bytes], room_bytes: int, seed: int = 0) -> bytes:
-    """The sum, rounded to fit the room. Raises ValueError unless these are addends of one slice."""
+    """The sum, rounded to fit the room. Missing exact numbers are 0. Raises ValueError if slices are mixed."""
     parts = [part for part in map(decode, addends) if part is not None]
     if not parts:
         return b""
-    if len({(len(part.exact), len(part.rounded)) for part in parts}) > 1:
+    if len({len(part.rounded) for part in parts}) > 1:
         raise ValueError("the addends of one slice differ in length")
     if len(parts) == 1 and len(alone := max(addends, key=len)) <= room_bytes:
         return alone
     weights, values = np.array([part.weight for part in parts]), np.stack([part.rounded for part in parts])
-    exact = np.stack([part.exact for part in parts]).clip(-_LARGEST, _LARGEST).sum(axis=0)
+    width = max(len(part.exact) for part in parts)
+    exact = np.stack([np.pad(x.exact, (0, width - len(x.exact))) for x in parts]).clip(-_LARGEST, _LARGEST).sum(axis=0)
     return encode(Addend(float(weights.sum()), exact, _volumes(weights, values) @ values), room_bytes)
 
 

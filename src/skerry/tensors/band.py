@@ -60,7 +60,6 @@ class Band(ABC):
         """The initial tensors plus these changes, by the rule for each one's dtype."""
         state = {tensor.name: np.empty(tensor.shape, tensor.dtype) for tensor in self.tensors}
         for tensor, view in self.views(changes):
-            move = move_floats if tensor.is_float else _move_integers
             for after, before, change in chunks(state[tensor.name], initial[tensor.name], view):
                 after[:] = move(before, change)
         return state
@@ -88,10 +87,8 @@ def difference(now: NDArray[Any], before: NDArray[Any], dtype: type = np.float64
     return changes
 
 
-def move_floats(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
+def move(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
+    if "float" not in before.dtype.name:
+        return (before.astype(np.int64) + np.rint(change).astype(np.int64)).astype(before.dtype)
     largest = float(ml_dtypes.finfo(before.dtype).max)  # type: ignore[no-untyped-call]
     return np.where(change == 0, before, np.clip(change + before, -largest, largest).astype(before.dtype))
-
-
-def _move_integers(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
-    return (before.astype(np.int64) + np.rint(change).astype(np.int64)).astype(before.dtype)

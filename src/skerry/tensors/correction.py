@@ -1,6 +1,6 @@
 """A correction: a model less the fleet's average, rounded, as chunks that are each coded alone.
 
-The float tensors are laid end to end, and each chunk holds a fixed run of their values. It begins with a float32
+The tensors are laid end to end, and each chunk holds a fixed run of their values. It begins with a float32
 spacing for each tensor in the run, and goes on with the code of each tensor's multiples of that spacing. Spacings come
 from a coarse ladder, so two sites whose weights differ in their last bits write the same bytes for nearly all chunks.
 A negative spacing also sets to 0 what ends nearest to 0, which the average's rounding would leave beside it.
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tensors import band, rice
-from skerry.tensors.band import difference, move_floats
+from skerry.tensors.band import difference, move
 from skerry.tensors.masks import undecayed
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
 from skerry.tensors.state import State
@@ -82,7 +82,7 @@ def apply(average: State, chunks: Sequence[bytes], layout: Layout) -> State:
             values = state[tensor.name].reshape(-1)
             changes = multiples.astype(np.float64) * abs(spacing)
             is_zero = spacing < 0 and 2 * np.abs(values[part].astype(np.float64) + changes) <= -spacing
-            values[part] = move_floats(values[part], changes)
+            values[part] = move(values[part], changes)
             values[part][is_zero] = 0
     return state
 
@@ -154,7 +154,7 @@ def _count(chunks: Sequence[list[Stretch]]) -> int:
 
 
 def _tensors(layout: Layout) -> list[TensorSpec]:
-    return [tensor for tensor in layout.tensors if tensor.is_float and tensor.size]
+    return [each for each in layout.tensors if each.size and (each.is_float or each.name in (layout.zero_points or ()))]
 
 
 def _fixed_bits(tensor: TensorSpec) -> int:

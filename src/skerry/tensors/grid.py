@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors import rice
-from skerry.tensors.band import Arrays, Band, chunks, move_floats
+from skerry.tensors.band import Arrays, Band, chunks, move
 from skerry.tensors.planes import MalformedPiece, Segment
 from skerry.tensors.state import State
 
@@ -108,7 +108,7 @@ class GridBand(Band):
             changes /= total_weight
             for dtype, flat in flats.items():
                 own = (types[share.tensors] == dtype).repeat(share.lengths) if len(flats) > 1 else slice(None)
-                flat[share.places[own]] = move_floats(flat.take(share.places[own]), changes[own])
+                flat[share.places[own]] = move(flat.take(share.places[own]), changes[own])
         return state
 
 

@@ -32,7 +32,7 @@ class Bands:
 def split(layout: Layout, bits: float | None) -> Bands:
     bands = Bands([], {}, [])
     for tensor in sorted(layout.tensors, key=lambda tensor: not tensor.trainable):
-        if not tensor.size:
+        if not tensor.size or bits == 0:
             continue
         if bits is None and tensor.is_float and tensor.trainable:
             bands.values.setdefault(tensor.dtype, []).append(tensor)

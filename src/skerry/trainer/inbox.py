@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from skerry.daemon import trainer_messages as messages
-from skerry.merge.align.trainer_port import Offer, Order
+from skerry.merge.align.dialogue import Offer, Order
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.pace import Pace
@@ -24,9 +24,10 @@ class Inbox:
         take_turn: Callable[[messages.Turn], bytes | None],
     ) -> None:
         self.finished = False  # the site holds the final model
+        self.on_pause: Callable[[], None] = lambda: None
         self._link, self._reporter, self._pace = link, reporter, pace
         self._exchanges, self._take_turn = exchanges, take_turn
-        self._start_monotonic_s = math.inf
+        self._start_monotonic_s, self._is_paused = math.inf, False
         self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
         self._answer: Order | None = None  # to the last offer
 
@@ -46,14 +47,22 @@ class Inbox:
     def listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
         """Wait that long at most for the daemon to say something, and deal with all that it has said.
 
-        With `hold_turns` the loop is in the middle of a step, which a stop waits for too.
+        With `hold_turns` the loop is in the middle of a step, which a stop waits for too. Otherwise it
+        waits here while the run is paused.
         """
+        self._listen(timeout_s, hold_turns)
+        if self._is_paused and not hold_turns:
+            self.on_pause()
+        while self._is_paused and not (hold_turns or self.finished) and self._answer is None:
+            self._listen(math.inf, hold_turns)
+
+    def _listen(self, timeout_s: float, hold_turns: bool) -> None:
         self._reporter.report_if_due()
         message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
         while message is not None:
             match message:
-                case messages.Clock(start_monotonic_s, cutoff_s):
-                    self._start_monotonic_s, self._pace.end_s = start_monotonic_s, cutoff_s
+                case messages.Clock(start_monotonic_s, cutoff_s, is_paused):
+                    self._start_monotonic_s, self._pace.end_s, self._is_paused = start_monotonic_s, cutoff_s, is_paused
                 case messages.Turn() | messages.Drop() if hold_turns:
                     self._held_turns.append(message)
                 case messages.Turn():

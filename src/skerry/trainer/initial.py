@@ -29,7 +29,7 @@ _ADVICE = "Use the model that the run was planned with, or provision the run aga
 def site_info(bundle: Bundle) -> SiteInfo:
     """In a salvage, the site keeps its place in the stuck run, and so its rows and those that it withheld."""
     stuck = bundle.settings.stuck
-    index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
+    index, count = (stuck.index, stuck.count) if stuck else bundle.place
     return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 
@@ -41,6 +41,7 @@ def site_task(bundle: Bundle) -> Task:
     if task.kind is None or task.kind_source == "its loss and metrics":
         _take_planned_kind(bundle, task)
     task.targets.real, task.fleet_mix = bundle.settings.target_range, partial(_fleet_mix, bundle)
+    task.recorded_without = partial(_recorded_without, bundle)
     task.aim_at(bundle.plan.training.metric)
     return task
 
@@ -69,6 +70,12 @@ def _go_on_from_an_earlier_release(bundle: Bundle, task: Task) -> None:
 def _fleet_mix(bundle: Bundle) -> FleetMix:
     average = patiently(lambda: read_manifest(bundle.average_path))
     return average.class_mix if average else FleetMix()
+
+
+def _recorded_without(bundle: Bundle, site: str) -> int:
+    average = patiently(lambda: read_manifest(bundle.average_path))
+    weights = {each.site: each.weight for each in average.contributors} if average else {}
+    return 0 if site in weights else sum(weights.values())
 
 
 def has_begun(bundle: Bundle) -> bool:

@@ -116,4 +116,5 @@ class Intake:
 
     def _check_readings(self, model: nn.Module, objective: Objective, sample: list[Any]) -> None:
         with on_host(self._trainee.model):
-            check_readings(self._bundle, model, objective, sample, has_begun=self._trainee.steps > 0)
+            steps, rows = self._trainee.steps, self._trainee.rows
+            check_readings(self._bundle, model, objective, sample, has_begun=steps > 0, rows=rows)

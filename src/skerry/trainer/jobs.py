@@ -18,8 +18,8 @@ from skerry.data.usable import RowsGone, RowWatch, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, is_disk_full, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.counting import hiding_rows
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit

@@ -32,7 +32,7 @@ from skerry.data.types import BatchTypes
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, QuotingError, shareable
 from skerry.fleet.bundle import Bundle
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.checks.losses import loss_warning
 from skerry.tasks.checks.meaning import meaning_refusal
 from skerry.tasks.checks.wording import line_to_add
@@ -112,7 +112,7 @@ class OwnLoop:
             self._made_of = made_of
         assert self.gradients
         self.batch_rows = min(batches.batch_size, self.all_rows)
-        draws = _Draws(self._dataset, self.gradients.cut, self.batch_rows, self._own_rows)
+        draws = _Draws(self._dataset, self.gradients.cut.with_lifted(), self.batch_rows, self._own_rows)
         return _rebuilt(given, rejoined(self._dataset, self.gradients.data), draws, is_exact=is_exact)
 
     def _read(self, dataset: Data, collate: Any, batch_rows: int) -> None:

@@ -35,7 +35,7 @@ class Pace:
     def progress(self, done: int, elapsed_s: float) -> float:
         """With `steps` and no gossip this depends on the steps alone, so that a restart cannot change the weights."""
         by_clock = min(1.0, max(0.0, elapsed_s / self._cutoff_s))
-        if self._steps is None:
+        if not self._steps:
             return by_clock
         return max(done / self._steps, 0.0 if self._is_exact else by_clock)
 

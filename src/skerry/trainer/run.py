@@ -14,6 +14,7 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import islice
 from typing import Any
 
 from torch import Tensor, nn
@@ -26,7 +27,8 @@ from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.formats.traces import Meeting
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
@@ -57,7 +59,7 @@ from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import thawed
 
 _END = object()
-LONG_UPDATE = 1024  # batches
+LONG_UPDATE, COUNTED_BATCHES = 1024, 2048  # batches
 FIRST_RECOUNT_S, LONGEST_RECOUNT_SHARE = 1.0, 1 / 32  # of the training time
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
 
@@ -85,14 +87,14 @@ class Run(Recording):
         self._pid = os.getpid()
         self._buffers = BufferUndo(trainee.model, [each.name for each in bundle.plan.layout.tensors if each.changes])
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
-        self._elapsed_s = self._inbox.elapsed_s
+        self._elapsed_s, self._inbox.on_pause = self._inbox.elapsed_s, self._save_for_a_pause
         self.show_life = trainee.feed.on_replay = self._reporter.report_if_due
         self._owes_mixer = self._has_begun = self._has_updated = False
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
         self._stepped = False  # since this program started
         self._checked = False  # the weights are sound, and no step has followed
-        self._frozen = bundle.salvaged_state_dir is not None
+        self._frozen = bundle.salvaged_state_dir is not None or bundle.is_associate
         if (checkpoint := self._checkpointer.last()) is not None:
             if loop.stated_rows is None:
                 self._weigh(max(trainee.rows, checkpoint.label.weight))
@@ -130,6 +132,13 @@ class Run(Recording):
             self._take_loop(loop)
         self._begin()
         batches = self._source.batches(loader)
+        if self._plan.training.is_skipped and not self._frozen:
+            self._count_classes(batches, self._pace.end_s + self._plan.merge.grace_s / 4)
+            self._checkpoint()
+        elif self._bundle.is_associate and self._follower.is_due and self._plan.training.hides(self._trainee.rows):
+            self._count_classes(batches, math.inf)
+            self._reporter.stake = Meeting(self._trainee.rows, 1.0, self._trainee.classes.shares)
+            self._reporter.enter(self._reporter.state)
         while self._await_batch():
             began_s = time.monotonic()
             self._trainee.begin_batch()
@@ -223,6 +232,13 @@ class Run(Recording):
             self._reporter.enter("stopped" if problem is None else "failed")
         if is_unsaved and problem:
             raise RunFailed(f"The steps after step {self._checkpointer.durable_steps:,} are lost, because {problem}.")
+
+    def _count_classes(self, batches: Iterator[Any], until_s: float) -> None:
+        """Training would count them as it goes. The passes and the seal need to know which site has which."""
+        for _ in islice(batches, min(COUNTED_BATCHES, self._trainee.rows // 4)):
+            self._inbox.listen(0)
+            if self._elapsed_s() > until_s:
+                break
 
     def _take_loop(self, loop: OwnLoop) -> None:
         self._trainee.batch_rows = loop.batch_rows
@@ -394,7 +410,7 @@ class Run(Recording):
             self._link.emit("trained", steps=self.steps)
         if self._stepped and self._pace.end_s - self._elapsed_s() > self._plan.training.checkpoint_every_s:
             self._checkpoint()
-        changed = self._stepped or self._elapsed_s() < self._pace.end_s
+        changed = self._stepped or self._plan.training.is_skipped or self._elapsed_s() < self._pace.end_s
         while (wait_s := self._pace.end_s - self._elapsed_s()) > 0:
             self._inbox.listen(wait_s)
         self._reporter.enter("freezing")
@@ -433,6 +449,12 @@ class Run(Recording):
             self._reporter.enter("freezing")
             self._follower.finish()
             self._reporter.enter("done")
+
+    def _save_for_a_pause(self) -> None:
+        """Machines may be switched off in it."""
+        is_unsaved = self._stepped and self._trainee.updated_steps > self._checkpointer.durable_steps
+        if is_unsaved and self._reporter.state == "training" and not self._relapses:
+            self._checkpoint()
 
     def _checkpoint(self, *, at_cutoff: bool = False) -> None:
         if self._ensure_sound():

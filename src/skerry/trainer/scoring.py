@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
@@ -20,10 +21,10 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, KEPT_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
 from skerry.formats.score import BREACH, UNCOUNTED, Metric
-from skerry.learning.align.judging import Judging
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.kept import Keeping, newest_first
-from skerry.learning.traits import traits_of
+from skerry.merge.align.contradiction import FEWEST_MEMBERS
+from skerry.passes.judge.judging import Judging
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.storage.patience import patiently
 from skerry.storage.records import Record
 from skerry.tasks import projection
@@ -40,8 +41,8 @@ from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.initial import site_info as site_info
 from skerry.trainer.stored_record import read_record
+from skerry.trainer.traits import traits_of
 from skerry.validation.split import Withholding
-from skerry.whole.contradiction import FEWEST_MEMBERS
 
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
@@ -94,7 +95,8 @@ def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
             earlier += newest_first(beside) if not earlier or earlier == [path] else []
     earlier = [each for each in earlier if each != path and each.stem != bundle.settings.salvages]
     earlier.sort(key=lambda each: each.stem != bundle.plan.parent)
-    return Keeping(path if writes else None, earlier, form.names if (form := bundle.plan.layout.form) else None)
+    names = form.names if (form := bundle.plan.layout.form) else None
+    return Keeping(path if writes else None, earlier, names, bundle.plan.training.is_skipped)
 
 
 def parents_state(bundle: Bundle) -> dict[str, State]:
@@ -224,6 +226,12 @@ def _traits(bundle: Bundle, task: Task, manifest: Manifest) -> Traits:
         return traits_of(task, model, task.site_data(site), site, bundle.plan.training.least_rows, adjusts=adjusts)
 
 
+@lru_cache(1)
+def kept_heldout(task: Task, site: SiteInfo) -> Data | None:
+    """For scores that are taken again and again."""
+    return task.site_heldout(site)
+
+
 class Spotcheck:
     """The scores of a site's own model on a few of its held-out rows, a few times in a run."""
 
@@ -233,7 +241,7 @@ class Spotcheck:
         self._task, self._next_progress, self._not_before_s = task, 0.0, 0.0
         self._candidates: list[Data] = []  # a task's own metrics may need its Dataset whole
         try:
-            if (heldout := task.site_heldout(site)) is not None:
+            if (heldout := kept_heldout(task, site)) is not None:
                 with task.blamed("reading held-out rows"):
                     self._candidates = [_sample(heldout, site.seed, max(SPOTCHECK_ROWS, least_rows)), heldout]
         except BadInput as error:

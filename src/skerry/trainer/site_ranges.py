@@ -17,7 +17,7 @@ from skerry.tasks.undo import random_state_kept
 
 
 def check_readings(
-    bundle: Bundle, model: nn.Module, objective: Objective, sample: Sequence[Any], *, has_begun: bool
+    bundle: Bundle, model: nn.Module, objective: Objective, sample: Sequence[Any], *, has_begun: bool, rows: int
 ) -> None:
     """`model` is on the CPU."""
     training = bundle.plan.training
@@ -27,6 +27,7 @@ def check_readings(
         refusal = site_refusal(model, objective, sample, bundle.name, has_begun=has_begun)
     if not has_begun:
         found = msgspec.structs.replace(ranges_in(objective, sample, training.least_rows), suit_the_plan=not refusal)
+        found = msgspec.structs.replace(found, refused_rows=rows if refusal else 0)
         with suppress(OSError):  # the disk may be full
             write_atomically(ranges_path(bundle), msgspec.json.encode([bundle.settings.plan, found]))
     if refusal:

@@ -6,7 +6,7 @@ import msgspec
 
 from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
-from skerry.learning.influence.pass_record import PassRecord
+from skerry.passes.judge.pass_record import PassRecord
 from skerry.storage.files import write_atomically
 from skerry.storage.patience import patiently
 

@@ -147,6 +147,7 @@ class Trainee:
         mixer, (steps, feed, random) = self.mixer, self._before_update or self._position()
         typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
         done = self.feed.updates / planned if (planned := site_updates(self._plan, self.rows)) else clock_progress
+        done = 1 if self._plan.training.is_skipped else done
         label = Label(
             steps=steps,
             weight=self.rows,

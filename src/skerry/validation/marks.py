@@ -46,12 +46,12 @@ class Marks(Struct):
         firsts = np.linspace(0, max(0, len(among) - self.stride), PROBES, dtype=int)
         probed = among[np.unique((firsts[:, None] + np.arange(self.stride)).clip(0, len(among) - 1))]
         met = set()
-        for marked, keys in zip((self.values, self.trends), _keys(self._as_then(reader), probed), strict=True):
+        values, trends = _keys(reader := self._as_then(reader), probed)
+        is_whole = probed + _run_rows(reader) <= reader.rows  # a trend that the end cuts short is like any other such
+        for marked, keys, rows in (self.values, values, probed), (self.trends, trends[is_whole], probed[is_whole]):
             counts = Counter(marked if _tell(marked) else ())
             places = {key: self.stride * number for number, key in enumerate(marked) if counts[key] == 1}
-            met |= {
-                (places[key], row) for key, row in zip(keys.tolist(), probed.tolist(), strict=True) if key in places
-            }
+            met |= {(places[key], row) for key, row in zip(keys.tolist(), rows.tolist(), strict=True) if key in places}
         return sorted(met)
 
     def _as_then(self, reader: Reader) -> Reader:
@@ -69,11 +69,15 @@ def _tell(keys: list[int]) -> bool:
     return len(set(keys)) > LEAST_DISTINCT * len(keys)
 
 
+def _run_rows(reader: Reader) -> int:
+    return 1 + math.ceil(TREND_BITS / min(max(reader.width, 1), TREND_BITS))
+
+
 def _keys(reader: Reader, rows: Indexes) -> tuple[Keys, Keys]:
     if not len(rows):
         return np.zeros(0, np.uint64), np.zeros(0, np.uint64)
     columns = np.unique(np.linspace(0, reader.width - 1, TREND_BITS, dtype=int))
-    runs = (rows[:, None] + np.arange(1 + math.ceil(TREND_BITS / len(columns)))).clip(max=reader.rows - 1)
+    runs = (rows[:, None] + np.arange(_run_rows(reader))).clip(max=reader.rows - 1)
     needed = np.unique(runs)
     keys, values = zip(*((keys_of(chunk), chunk[:, columns]) for chunk in reader.chunks(needed)), strict=True)
     runs = np.searchsorted(needed, runs)

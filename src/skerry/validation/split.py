@@ -50,6 +50,11 @@ class Cut(NamedTuple):
     untrained: Indexes  # all that are withheld, and the gaps around them, in order
     doubt: str = ""  # why the rows that judge may not be unseen, so that no gain can be claimed on them
     more: Indexes = np.zeros(0, np.int64)  # further draws in each epoch. Kept rows are `untrained`, and train only so
+    lifted: Indexes = np.zeros(0, np.int64)  # yet more, of rare classes that are new to the site
+
+    def with_lifted(self) -> "Cut":
+        """The parent has learned never to give a new class. Only a task's local training undoes that by itself."""
+        return self._replace(more=np.concatenate([self.more, self.lifted]), lifted=self.lifted[:0])
 
     def training(self, data: Data) -> Data:
         if not len(self.untrained):

@@ -164,7 +164,7 @@ class _Guessed:
     """The models' guesses, for the rows that have a target and for which some model's guess is a number."""
 
     def __init__(self, summing: Summing, kind: Kind, guesses: Mapping[str, list[Prediction]]) -> None:
-        self._summing, self._kind, self._guesses = summing, kind, guesses
+        self._kind, self._guesses = kind, guesses
         errors = {name: torch.cat([row_errors(kind, *each[:2]) for each in some]) for name, some in guesses.items()}
         least = torch.stack(list(errors.values())).nan_to_num(math.inf, math.inf).amin(0)
         self._kept = kept = least.isfinite()

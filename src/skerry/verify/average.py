@@ -75,7 +75,7 @@ class Average:
         self, cell_sums: Iterable[list[Amount]], weight: int, initial: State, final: State, slack: State | None = None
     ) -> list[str]:
         """The tensors of `final` that are not the average: bit for bit, or within their `slack` if they have any."""
-        wrong = []
+        wrong = [] if self._bands else _changed(initial, final, slack or {})
         for band, total in zip(self._bands, self._add(cell_sums), strict=True):
             places = band.grid.places if band.grid else self._places(band)
             count = places.shape[1]
@@ -132,8 +132,22 @@ class Average:
         return places
 
 
+def _changed(initial: State, final: State, slack: State) -> list[str]:
+    """The average of empty contributions is the initial model."""
+
+    def is_same(name: str) -> bool:
+        if name in slack:
+            differs = final[name] != initial[name]
+            return bool((np.abs(final[name][differs] - initial[name][differs]) <= slack[name][differs]).all())
+        return final[name].tobytes() == initial[name].tobytes()
+
+    return [name for name in initial if not is_same(name)]
+
+
 def _bands(plan: Plan) -> list[Band]:
     lossless = plan.merge.bits is None
+    if plan.merge.bits == 0:
+        return []
     groups: dict[tuple[int, str], list[TensorSpec]] = {}
     for tensor in sorted((tensor for tensor in plan.layout.tensors if tensor.size), key=lambda t: not t.trainable):
         floating = "float" in tensor.dtype

@@ -8,7 +8,7 @@ import numpy as np
 from blake3 import blake3
 
 from skerry.formats.chunks import chunks_series
-from skerry.formats.layout import Layout
+from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.series import piece_key
 from skerry.storage.sqlite import read_values
 from skerry.tensors.state import State
@@ -24,7 +24,7 @@ def name_of(chunks: Sequence[bytes]) -> str:
 
 def stored_chunks(databases: Iterable[Path], layout: Layout, name: str) -> list[bytes] | None:
     """The first whole copy on these sites' disks that has this name, or else a whole one that does not."""
-    count = -(-sum(tensor.size for tensor in layout.tensors if tensor.is_float) // CHUNK_VALUES)
+    count = -(-sum(tensor.size for tensor in _tensors(layout)) // CHUNK_VALUES)
     keys, altered = [piece_key(chunks_series(bytes.fromhex(name)), 1 + chunk) for chunk in range(count)], None
     for path in databases:
         with suppress(OSError):
@@ -37,7 +37,7 @@ def stored_chunks(databases: Iterable[Path], layout: Layout, name: str) -> list[
 
 def corrected(layout: Layout, average: State, chunks: Sequence[bytes]) -> State:
     """Raises `ValueError` for chunks that do not fit the layout."""
-    tensors = [tensor for tensor in layout.tensors if tensor.is_float and tensor.size]
+    tensors = _tensors(layout)
     ends = np.cumsum([0, *(tensor.size for tensor in tensors)])
     changes, zeroing = np.zeros(ends[-1]), np.zeros(ends[-1], np.float32)
     for first, chunk in zip(range(0, len(changes), CHUNK_VALUES), chunks, strict=True):
@@ -54,3 +54,7 @@ def corrected(layout: Layout, average: State, chunks: Sequence[bytes]) -> State:
         values[(width > 0) & (2 * np.abs(average[tensor.name].astype(np.float64) + change) <= width)] = 0
         state |= dict.fromkeys((tensor.name, *tensor.aliases), values)
     return state
+
+
+def _tensors(layout: Layout) -> list[TensorSpec]:
+    return [each for each in layout.tensors if each.size and (each.is_float or each.name in (layout.zero_points or ()))]

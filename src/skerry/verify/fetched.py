@@ -8,11 +8,14 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, PLAN_FILE
 from skerry.formats.documents import read_file, read_json
 from skerry.formats.migration import read_plan
+from skerry.formats.orders import Terms
 from skerry.formats.plan import Plan
 from skerry.storage.files import write_atomically
+from skerry.verify.orders import OrderRecord
 from skerry.verify.record import INITIAL_FILE
 
 REFUSED_FILE = "refused-candidate.safetensors"  # it has no manifest, so nothing takes it for a run's model
+CURRENT_FILE = "current.safetensors"
 
 
 class _Audit(msgspec.Struct):
@@ -28,7 +31,10 @@ class FetchedFolder:
         self.correction_path = path / "correction.msgpack"
         self.final_path = path / FINAL_FILE
         self.refused_path = path / REFUSED_FILE
+        self.current_path = path / CURRENT_FILE
+        self.current_download_path = path / "partial-current" / "pieces.db"
         self.summaries_path = path / "summaries.json"
+        self.orders_path = path / "orders.json"
         self.download_path = path / "partial" / "pieces.db"
         self._audit_path = path / "audit.json"
         self._pieces_dir = path / "audit"
@@ -39,7 +45,10 @@ class FetchedFolder:
         models = [self.final_path, self.average_path, self.correction_path, self.initial_path, self.refused_path]
         return [
             *models,
+            self.current_path,
+            self.current_download_path.parent,
             self.summaries_path,
+            self.orders_path,
             self.download_path.parent,
             self._audit_path,
             self._pieces_dir,
@@ -48,6 +57,9 @@ class FetchedFolder:
 
     def plan(self) -> Plan:
         return read_plan(self.plan_path)
+
+    def terms(self) -> Terms:
+        return OrderRecord.read(self.orders_path).terms(self.plan())
 
     def task(self) -> str:
         """The digest of the version in the observer's bundle, at the last `fetch`."""

@@ -8,6 +8,7 @@ from skerry.errors import EXCLUDED_STATUS
 from skerry.fleet.cells import KEEPERS
 from skerry.fleet.units import format_bytes
 from skerry.formats.manifest import Manifest
+from skerry.formats.orders import Terms
 from skerry.formats.plan import Plan
 from skerry.formats.score import IN_POINTS, Metric, Scores, shown
 from skerry.formats.status import SiteStatus
@@ -159,7 +160,7 @@ def _gaps(metrics: Sequence[Metric], ours: Scores, best: Scores) -> tuple[list[s
     return lines, problems
 
 
-def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) -> Iterator[Check]:
+def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus], terms: Terms) -> Iterator[Check]:
     """All that can be told from the statuses that the observer fetched."""
     if not reports:
         return
@@ -168,7 +169,8 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) 
     counted = {entry.site for entry in manifest.contributors}
     saved = [report.site for report in reports if report.saved]
     heard = {report.site for report in reports}
-    silent = [site.name for site in plan.sites if site.name not in heard]
+    planned = dict.fromkeys(site.name for site in plan.sites)
+    silent = [name for name in planned | dict.fromkeys(manifest.shaped_by) if name not in heard]
     others = [
         f"{site} holds another model" for site, each in digests.items() if each not in (None, manifest.model_digest)
     ]
@@ -181,11 +183,13 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) 
     detail = f"the {len(saved):,} sites that report being saved are in the model"
     yield except_for((site for site in silent if site not in counted), judged(2, "counted", dropped, detail))
     yield unchecked(3, "resumed", "that takes the sites' events, which stay at the sites")
-    misled = [r.site for r in told if r.outcome != ("contributed" if r.site in counted else "excluded")]
+    outcomes = dict.fromkeys(planned, "excluded") | dict.fromkeys(counted, "contributed")
+    misled = [r.site for r in told if r.outcome != outcomes.get(r.site, "shaped")]
     problems = [f"{site} has the wrong outcome" for site in misled]
     untold = sorted(heard - {report.site for report in told})
     yield except_for([*silent, *untold], judged(4, "told", problems, "each site knows its outcome"))
-    reported = [(report.site, report.bytes_spent, report.budget_bytes) for report in reports]
+    caps = {site.name: terms.cap_bytes(site) for site in plan.everyone}
+    reported = [(report.site, report.bytes_spent, caps[report.site]) for report in reports]
     yield except_for(silent, _budget_check(reported, "the sites' meters"))
     yield unchecked(5, "accuracy", "a baseline needs the pooled rows; rehearse with `skerry local --baseline`")
 

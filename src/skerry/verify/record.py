@@ -14,7 +14,9 @@ from skerry.fleet.bundle import AVERAGE_FILE, EVENTS_FILE, FINAL_FILE, PLAN_FILE
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.documents import read_json
 from skerry.formats.migration import read_plan
+from skerry.formats.orders import Terms
 from skerry.formats.score import IN_POINTS
+from skerry.verify.orders import rehearsed_terms
 
 RECORD_VERSION = 1
 MARKER_FILE = "rehearsal.json"
@@ -113,9 +115,12 @@ class RunRecord:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.plan = read_plan(folder / PLAN_FILE)
-        self.sites = [
-            SiteRecord(index, site.name, folder / SITES_DIR / site.name) for index, site in enumerate(self.plan.sites)
-        ]
+        self.everyone = [SiteRecord(n, s.name, folder / SITES_DIR / s.name) for n, s in enumerate(self.plan.everyone)]
+        self.sites, self.associates = self.everyone[: len(self.plan.sites)], self.everyone[len(self.plan.sites) :]
+
+    @cached_property
+    def terms(self) -> Terms:
+        return rehearsed_terms(self.folder, self.plan)
 
     @cached_property
     def finished(self) -> list[SiteRecord]:

@@ -99,7 +99,7 @@ def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
     """
     if (end_unix_s := _last_unix_s(sites, "finished")) is None:
         return None
-    cutoff_unix_s = run.plan.start_unix_s + run.plan.cutoff_s
+    cutoff_unix_s = run.plan.start_unix_s + run.terms.since_start_s(run.plan.cutoff_s)
     last_steps = [event["time"] for site in run.sites for event in site.named("trained")]
     window_s: float = end_unix_s - min(cutoff_unix_s, max(last_steps, default=cutoff_unix_s))
     return window_s
@@ -167,7 +167,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         model_digest=manifest.model_digest if manifest else None,
         bits=plan.merge.bits,
         model_bytes=plan.layout.model_bytes,
-        budget_bytes=max(site.billed_budget_bytes for site in plan.sites if not site.is_unmetered),
+        budget_bytes=max(run.terms.billed_bytes(site) for site in plan.sites if not site.is_unmetered),
         over_budget=list({name: None for name, spent, budget in spending(run) if spent > budget}),
         max_bytes_sent=max(entry.sent_bytes for entry in capped),
         max_metered_bytes=max(entry.metered_bytes for entry in traffic),
@@ -191,7 +191,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         scorecard=scorecard_of(plan, manifest, (site.snapshot for site in run.sites)),
         average_score=average_score,
         correction=manifest.corrections[0] if manifest and manifest.corrections else None,
-        overtime_s=max(0.0, last_unix_s - plan.start_unix_s - plan.duration_s),
+        overtime_s=max(0.0, run.terms.elapsed_s(last_unix_s - plan.start_unix_s) - plan.duration_s - run.terms.by_s),
         steps_planned=plan.training.steps,
         steps=_range([entry.steps for entry in manifest.contributors] if manifest else [t.steps for t in trainers]),
         exchanges_planned=plan.gossip.rounds,

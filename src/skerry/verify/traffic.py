@@ -38,10 +38,10 @@ def traffic_of(site: SiteRecord) -> Traffic:
 
 def spending(run: RunRecord) -> Iterator[tuple[str, int, int]]:
     """Each site's name with its bytes and their limit. Only the kernel counts what is received."""
-    for planned, site in zip(run.plan.sites, run.sites, strict=True):
-        yield site.name, traffic_of(site).sent_bytes, planned.budget_bytes
+    for planned, site in zip(run.plan.everyone, run.everyone, strict=True):
+        yield site.name, traffic_of(site).sent_bytes, run.terms.cap_bytes(planned)
         if run.plan.link.billing == "both" and (both_ways_bytes := kernel_bytes_both_ways(site)):
-            yield site.name, both_ways_bytes, planned.billed_budget_bytes
+            yield site.name, both_ways_bytes, run.terms.billed_bytes(planned)
 
 
 def kernel_bytes_both_ways(site: SiteRecord) -> int | None:

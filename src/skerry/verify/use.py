@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import BACK_TOO_LATE
+from skerry.formats.class_shares import MOST_EXACT
 from skerry.formats.lineage import KNOWN_ROWS
 from skerry.formats.manifest import Manifest, is_outtrained
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
@@ -15,6 +16,7 @@ from skerry.verify.verdict import USE, Check, judged, unchecked
 from skerry.verify.wording import (
     UNCHECKED,
     budget_would_help,
+    describe_conflicts,
     describe_fallback,
     describe_idle,
     describe_parent,
@@ -31,7 +33,6 @@ _FLAWS = {
     "earlier_task": "they were trained on an earlier version of the task",
     "behind": "they had not caught up with the fleet's model",
 }
-_KEEP_IT = "Keep that model, or run again with Contract(earlier_rows=False) if earlier months' rows are out of date"
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
@@ -60,8 +61,12 @@ def use_checks(
     if manifest.parent or (withheld and withheld.trails_parent is not None):
         unlike = manifest.unlike_parent and unchecked(USE, "parent", UNLIKE.format(manifest.unlike_parent))
         checks.append(unlike or _parent(manifest.parent, withheld, card, sealed))
+    if withheld and withheld.conflicts:
+        checks.append(judged(USE, "months", [describe_conflicts(withheld, card)], ""))
     if card and card.rowless and manifest.parent and (lost := _unchecked_classes(manifest, card)):
         checks.append(judged(USE, "classes", [_describe_unchecked(lost, card)], ""))
+    if card and chosen and chosen.name == "balanced_accuracy" and (problem := _unweighed(manifest, card)):
+        checks.append(judged(USE, "heard", [problem], ""))
     if manifest.is_unjudged:
         checks.append(judged(USE, "judged", [describe_fallback(manifest)], ""))
     elif withheld and withheld.unchecked:
@@ -81,12 +86,28 @@ def use_checks(
 
 def flaw_checks(manifest: Manifest) -> list[Check]:
     """No score can clear such weights: a site in a wrong unit also judges in that unit. `task_checks` has the rest."""
+    if manifest.keeps_parent:
+        return _refusals(manifest)
     sites = [each.site for each in manifest.contributors if each.flaw in ("unjudged", "behind")]
     problem = f"the weights of {list_names(sites)} were only a last resort. Test the model on rows that you trust"
     problems = [problem] * bool(sites)
     if not (manifest.corrections or manifest.has_no_gain) and (lag := _lag(manifest)):
         problems.append(f"{lag}, and no passes made up for that. Run again, with aligning")
-    return [judged(USE, "weights", problems, "")] if problems else []
+    return ([judged(USE, "weights", problems, "")] if problems else []) + _refusals(manifest)
+
+
+def _refusals(manifest: Manifest) -> list[Check]:
+    """The model cannot read the rows of a site that refused its scales, whether or not those rows are right."""
+    if not (refused := {each.site: each.refused_rows for each in manifest.excluded if each.refused_rows}):
+        return []
+    share = (rows := sum(refused.values())) / (rows + sum(each.weight for each in manifest.contributors))
+    text = (
+        f"the run's scales do not suit {list_names(list(refused), FEW)}, with {share:.0%} of the rows, so the model "
+        "cannot serve them and knows no class that only they have. Mend their data, or state ranges that cover it"
+    )
+    if share <= manifest.form.may_miss:
+        return [unchecked(USE, "readings", text)]
+    return [judged(USE, "readings", [f"{text}. The task's contract has may_miss={manifest.form.may_miss:g}"], "")]
 
 
 def _lag(manifest: Manifest) -> str:
@@ -102,6 +123,8 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
             yield f"{label}: {text}."
     if manifest.stage == "average":
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
+    if unsealed := [each.run for each in manifest.ancestors if each.is_unsealed]:
+        yield f"It goes back to an unsealed model of {list_names(unsealed)}, which no seal has judged."
     for flaw, text in _FLAWS.items():
         if sites := [each.site for each in manifest.contributors if each.flaw == flaw]:
             yield f"The weights of {list_names(sites)} are in the average for lack of better ones, although {text}."
@@ -112,6 +135,21 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
     yield from notes_on_keeping(manifest)
     if budget_would_help(manifest.is_falling, manifest.cut_short, manifest.withheld):
         yield "The loss was still falling when aligning ended, so a larger budget would help."
+
+
+def _unweighed(manifest: Manifest, card: Scorecard) -> str | None:
+    """The passes do not wait for a site without a record, so it may have come too late to teach its own class."""
+    shares = dict(enumerate(manifest.class_mix.shares))
+    own = [each for each in card.classes if each.name.isdecimal() and not shares.get(int(each.name))]
+    if any(each.site in manifest.shaped_by for each in manifest.excluded):
+        least = min((each.final or 0 for each in card.classes if each not in own), default=0)
+        own = [each for each in own if (each.high or each.final or 0) < least]
+    if not (own and manifest.excluded and manifest.bits == 0 and 0 < len(shares) <= MOST_EXACT):
+        return None
+    return (
+        f"only sites that missed the cutoff have class {list_names([card.label(each.name) for each in own], FEW)}, and "
+        "they may have missed too many passes to teach it. Run again, from this model"
+    )
 
 
 def _unchecked_classes(manifest: Manifest, card: Scorecard) -> list[int]:
@@ -140,8 +178,8 @@ def _parent(
     found = (setbacks(card) or setbacks(replace(sealed or card, labels=card.labels))) if card else []
     line = describe_parent(withheld) if withheld and withheld.trails_parent is not None else ""
     if found or (withheld and withheld.trails_parent):
-        problem = f"it is clearly worse than {name}, which it started from: {'; '.join(found) or line}. {_KEEP_IT}"
-        return judged(USE, "parent", [problem], line)
+        problem = f"it is clearly worse than {name}, which it started from: {'; '.join(found) or line}"
+        return judged(USE, "parent", [problem + ". Keep that model" * (not (withheld and withheld.conflicts))], line)
     if not line:
         return unchecked(USE, "parent", _why_not(withheld))
     if card:

@@ -21,14 +21,16 @@ from skerry.verify import promises, record
 from skerry.verify.average import Average
 from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
 from skerry.verify.correction import stored_chunks
-from skerry.verify.fetched import FetchedFolder
+from skerry.verify.fetched import CURRENT_FILE, FetchedFolder
 from skerry.verify.findings import got_worse, not_judged
 from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
+from skerry.verify.signoff import SUSPECT
 from skerry.verify.task import UNRECORDED, loop_checks, task_checks
 from skerry.verify.units import as_averaged
 from skerry.verify.use import flaw_checks, notes, use_checks
 from skerry.verify.verdict import Check, Gaps, Kind, Verdict, except_for, judged, listed, unchecked, verdict_of
+from skerry.verify.wording import describe_unsealed
 
 
 def verify(path: Path, *, is_mend_accepted: bool = False) -> Verdict:
@@ -44,15 +46,17 @@ def verify(path: Path, *, is_mend_accepted: bool = False) -> Verdict:
     check, model = open_model(_newest_model(path, "Give a model file, or the folder of `local` or `fetch`"), None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
     task = task_checks(model.manifest, is_mend_accepted=is_mend_accepted) if model else []
-    return _verdict("model", [*of_bundle, check, average, *task, *(_unfinished(model) if path.is_dir() else ())], model)
+    return _verdict("model", [*of_bundle, check, average, *task, *_unfinished(model, path.is_dir())], model)
 
 
-def _unfinished(model: Model | None) -> list[Check]:
+def _unfinished(model: Model | None, is_folder: bool = True) -> list[Check]:
     """A folder stands for its run. An average can be checked alone by naming its file."""
+    if model and model.manifest.stage == "current":
+        return [judged(1, "sealed", [f"it is {describe_unsealed(model.manifest)}. Fetch the final model"], "")]
     problem = (
         "this folder holds only the average, from before the run's end. `skerry fetch --wait` brings the final model"
     )
-    return [judged(4, "finished", [problem], "")] if model and model.manifest.stage == "average" else []
+    return [judged(4, "finished", [problem], "")] if model and is_folder and model.manifest.stage == "average" else []
 
 
 def _check_site_model(bundle: Bundle) -> Check:
@@ -63,7 +67,7 @@ def _check_site_model(bundle: Bundle) -> Check:
 
 
 def _newest_model(path: Path, advice: str) -> Path:
-    for each in (path, path / FINAL_FILE, path / AVERAGE_FILE):
+    for each in (path, path / FINAL_FILE, path / AVERAGE_FILE, path / CURRENT_FILE):
         if each.is_file():
             return each
     raise BadInput(f"{path} holds no final model, and no average. {advice}.")
@@ -89,7 +93,7 @@ def _verdict(
     use = use_checks(
         manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card, sealed=manifest.scorecard
     )
-    suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
+    suspects = (f"{SUSPECT}{each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
     remarks = [*notes(manifest, withheld), *remarks, *suspects]
     verdict = verdict_of(kind, checks + use + flaw_checks(manifest), manifest, gaps, remarks)
     unjudged = not_judged(card, has_parent=bool(manifest.parent)) if manifest.stage == "final" else ()
@@ -101,6 +105,7 @@ def _verify_rehearsal(run: RunRecord) -> Verdict:
     averaged = [site.average_path for site in run.sites if site.average_path.is_file()]
     if not (paths := [site.final_path for site in run.finished] or averaged):
         return _verdict("rehearsal", [unchecked(1, "file", "no site has finished"), *checks], None, gaps)
+    paths += [site.final_path for site in run.associates if run.finished and site.final_path.is_file()]
     path, others = _commonest(paths)
     average_path, other_averages = _commonest(averaged) if averaged else (path.with_name(AVERAGE_FILE), [])
     check, model = open_model(path, run.plan)
@@ -155,7 +160,7 @@ def _verify_fetched(folder: FetchedFolder, is_mend_accepted: bool) -> Verdict:
     paths = folder.average_path, folder.initial_path
     if average := check_correction(checks, plan, model, *paths, lambda _: folder.correction()):
         checks.append(_check_audit(folder, plan, average))
-    checks += promises.from_reports(plan, model.manifest, [snapshot.site for snapshot in snapshots.values()])
+    checks += promises.from_reports(plan, model.manifest, [each.site for each in snapshots.values()], folder.terms())
     gaps = {site.name: "no answer to `fetch`" for site in plan.sites if site.name not in snapshots}
     gaps |= {name: f"no model when `fetch` asked (phase {each.site.phase})" for name, each in snapshots.items()}
     reports = list(snapshots.values()) if model.manifest.stage == "final" else []

@@ -10,7 +10,7 @@ from skerry.formats.hits import MOST_LINES
 from skerry.formats.lineage import Form
 from skerry.formats.manifest import Correction, Manifest, Unheard
 from skerry.formats.score import IN_POINTS, Metric
-from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
+from skerry.formats.scorecard import FEW, Conflict, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 
 Row = tuple[str, str]
 NOT_JUDGED, UNCHECKED = "Not judged", "Unchecked"
@@ -22,6 +22,10 @@ def describe_losses(aligned: AlignStatus | Correction) -> str:
     if aligned.loss_before is None or aligned.loss_after is None:
         return "no loss on withheld rows"
     return f"the loss on withheld rows went from {aligned.loss_before:.3g} to {aligned.loss_after:.3g}"
+
+
+def describe_unsealed(manifest: Manifest) -> str:
+    return f"an unsealed model, from pass {manifest.corrections[0].passes:,} of a run that had not ended"
 
 
 def describe_withheld(scores: WithheldScores) -> str:
@@ -40,6 +44,26 @@ def describe_parent(scores: WithheldScores) -> str:
     return f"{metric.words} {metric.format(final) or 'unknown'} against {metric.format(line.parent)}"
 
 
+def describe_conflicts(scores: WithheldScores, card: Scorecard | None) -> str:
+    def described(conflict: Conflict) -> str:
+        metric = Metric.named("accuracy" if conflict.name else conflict.metric)
+        sides = {"the kept rows": conflict.earlier, "this month's": conflict.recent}
+        figures = (
+            f"{metric.format(final)} on {rows} (the parent has {metric.format(parent)})"
+            for rows, (final, parent) in sides.items()
+            if final is not None
+        )
+        what = f"the recall of class {_label(conflict.name, card)}" if conflict.name else f"its {metric.words}"
+        return f"{what} is {' and '.join(figures)}"
+
+    return (
+        "the model does not serve both this month's rows and those that sites have kept from earlier months: "
+        f"{'; '.join(map(described, scores.conflicts))}. If the same readings now call for other outputs, add "
+        "CONTRACT = skerry.Contract(earlier_rows=False) to the task for one run, or that argument to its contract. "
+        "If not, check this month's labels and units. Then run again"
+    )
+
+
 def _beside(metric: Metric, others: dict[str, float | None], scores: WithheldScores | Line) -> str:
     parent = "the parent"
     if scores.paired is not None:
@@ -53,7 +77,7 @@ def describe_idle(*, is_over: bool) -> str:
         f"the passes {'learned nothing' if is_over else 'have learned nothing so far'}: within each site, the"
         " targets do not rise with the model's outputs."
         " Check that the labels belong to the rows, and that `skerry baseline` learns them."
-        " If it does, state a role or a rate for the model's unusual weights (docs/architectures.md)"
+        " If it does, state a role or a rate for the model's unusual weights (docs/contract.md)"
     )
 
 
@@ -131,6 +155,8 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorec
         yield "Problem", "the final model is no better than a constant prediction"
     if scores and scores.trails_parent:
         yield "Problem", "the final model is clearly worse than the one that it started from"
+    if scores and scores.conflicts:
+        yield "Problem", describe_conflicts(scores, card)
 
 
 def doubts(scores: WithheldScores, card: Scorecard | None = None) -> Iterator[Row]:

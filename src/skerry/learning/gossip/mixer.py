@@ -26,10 +26,9 @@ from skerry.learning.core import Core
 from skerry.learning.gossip.blocks import Difference, blocks_of
 from skerry.learning.gossip.catch_up import CatchUp, IsQuorum
 from skerry.learning.gossip.drift import Drift
-from skerry.learning.gossip.methods import METHODS
-from skerry.learning.gossip.methods.protocol import Turns
 from skerry.learning.gossip.model_parts import ModelParts
 from skerry.learning.gossip.outer_step import OuterStep
+from skerry.learning.gossip.sketch import SketchMethod, Turns
 from skerry.learning.gossip.strides import Stride, Strides
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import RestingInGossip
@@ -69,7 +68,6 @@ class Tally(Struct):
     exchanges: int = 0
     last_round: int = 0
     sent_bytes: int = 0
-    has_fetched: bool = False
 
 
 class GossipReport(Struct, frozen=True):
@@ -110,7 +108,7 @@ class Mixer:
         self._resting = RestingInGossip(model)
         self._blocks = blocks_of(model, self.core, self._resting.kept) if gossip.rounds else []
         self._drift = Drift(self._blocks)
-        self._method = METHODS[gossip.method](gossip, self._blocks, self._drift)
+        self._method = SketchMethod(gossip, self._blocks, self._drift)
         self._model_parts = ModelParts(model, self.core, self._drift.initial)
         self._catch_up = CatchUp(self._model_parts, gossip.rounds, is_quorum)
         self._outer_step = OuterStep(self._blocks, gossip.rounds, settings)
@@ -140,11 +138,6 @@ class Mixer:
     def lacks_model(self) -> bool:
         """It is behind, and has no model of its own to train meanwhile."""
         return self.behind and self._catch_up.lacks
-
-    @property
-    def has_fetched(self) -> bool:
-        """Its weights have been replaced by a model that peers had trained."""
-        return self._tally.has_fetched
 
     @property
     def may_contribute(self) -> bool:
@@ -275,7 +268,6 @@ class Mixer:
         peer = self._meet((yield _encoded(self._greeting(part=part))), True)
         longest = LONGEST_CATCH_UP * self._drift.own_length()
         if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
-            self._tally.has_fetched = True
             self._buffers.restart()
             self._outer_step.restart()
             self.strides.restart()

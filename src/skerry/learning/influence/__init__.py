@@ -2,8 +2,7 @@
 
     gauge     compares the size of a site's gradients with its peers', and corrects what its loss does not explain
     readings  how the gauge's readings travel, in gossip and in the sums of the passes
-    fit       measures how a site's targets vary with the model's outputs, which shows wrong data
 
-`gossip.strides` does the same for the weights. Nothing touches a site that is within its bounds. The `pass_record`
-counts the passes that have left a site out. See journal/one-faulty-site.md.
+`gossip.strides` does the same for the weights. Nothing touches a site that is within its bounds.
+See journal/one-faulty-site.md.
 """

@@ -10,7 +10,7 @@ from skerry.formats.whole import WholeSettings
 from skerry.learning.floors import Lifted
 from skerry.learning.masks import masks_of
 from skerry.learning.transforms.step import Step
-from skerry.whole.cutting import as_matrix
+from skerry.tensors.cutting import as_matrix
 
 LEAST_DEPTH = 3
 FLOOR = 0.3  # over the root of a matrix's inputs: see `learning.floors`

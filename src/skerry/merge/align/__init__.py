@@ -1,23 +1,12 @@
-"""Aligning: cells take turns at passes over the fleet's average, and hand the model on.
+"""The daemon's part in the passes that fine-tune the average. `skerry.passes` has the trainer's part.
 
-    stage         takes a site from one baton to the next, and answers peers
-    course        says whose turn is next
-    steering      makes the next baton, which says that and what the turn starts from
-    batons        keeps the highest baton that the site has heard of, and passes it on
-    watch         skips a cell that is dark
-    leaving       keeps the passes of a turn that does not come to its end
-    rounds        takes the rounds of a turn, at its members
-    attendance    says what a member adds to a round
-    slice_sum     adds up one slice of one round
-    brisk_pass    takes a pass under churn, with what has come
-    lookout       finds in a few round trips that a member has gone, while members keep going
-    tree          says who sends a slice to whom
-    log           keeps a turn's finished rounds, on which its members agree
-    catch_up      copies rounds from members that are further on
-    trainer_port  passes hand-overs, addends and totals between the log and the trainer
-    comparing     finds whether the site's rows contradict its cell's
-    pacing        says how long to wait, and how many passes a site can pay for
+    stage          takes a site through passes of either kind, and answers peers
+    visits         the protocol of whole passes
+    whole          their arithmetic
+    turns          the protocol of sketched passes
+    dialogue       what a daemon and its trainer say to each other
+    holding        how long passes wait for absent sites
+    contradiction  which members' rows contradict the fleet's
 
-Daemons only add and relay. `skerry.learning.align` says what the sums mean. Nothing here is consensus: sites may end on
-different models, and the seal picks one.
+Nothing here is consensus: sites may end on different models, and the seal picks one.
 """

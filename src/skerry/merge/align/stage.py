@@ -11,13 +11,14 @@ from collections.abc import Collection, Sequence
 from functools import partial
 from statistics import median_low
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
-from skerry.formats.align import GIVEN_UP, ORDERED, SHORT_OF_BYTES, AlignStatus, Outcome, Turn
+from skerry.formats.align import GIVEN_UP, ORDERED, SHORT_OF_BYTES, AlignStatus, Course, Outcome, Turn
 from skerry.formats.align_messages import (
     Addend,
     AlignReply,
@@ -37,26 +38,26 @@ from skerry.formats.class_shares import Present
 from skerry.formats.manifest import Decision, Record
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
-from skerry.merge.align import steering
-from skerry.merge.align.attendance import Attendance, Part
-from skerry.merge.align.batons import Batons, rank_of
-from skerry.merge.align.comparing import Comparing
-from skerry.merge.align.course import passes_left
-from skerry.merge.align.leaving import furthest_handover
-from skerry.merge.align.log import LOGS_PREFIX, Log, Position
-from skerry.merge.align.pacing import Pacing
-from skerry.merge.align.rounds import Rounds, Setting
-from skerry.merge.align.trainer_port import TrainerPort, Work
-from skerry.merge.align.watch import Watch
+from skerry.merge.align.holding import PACED, TOO_FEW, Holding, spare_s
+from skerry.merge.align.turns import steering
+from skerry.merge.align.turns.attendance import Attendance, Part
+from skerry.merge.align.turns.batons import Batons, rank_of
+from skerry.merge.align.turns.comparing import Comparing
+from skerry.merge.align.turns.course import extended, next_turn, passes_left
+from skerry.merge.align.turns.leaving import furthest_handover
+from skerry.merge.align.turns.log import LOGS_PREFIX, Log, Position
+from skerry.merge.align.turns.pacing import Pacing
+from skerry.merge.align.turns.rounds import Rounds, Setting
+from skerry.merge.align.turns.trainer_port import TrainerPort, Work
+from skerry.merge.align.turns.watch import Watch
+from skerry.merge.align.visits.stage import Surroundings, Visits
 from skerry.merge.chunks import Chunks
-from skerry.merge.holding import PACED, TOO_FEW, Holding, spare_s
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.visits.stage import Surroundings, Visits
 from skerry.waiting import Background, Signal, now, race, until
 
 LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
-TURNS_REMEMBERED = 5
+TURNS_REMEMBERED, ASSOCIATES_LOOKS = 5, 64
 SLOW_HANDOVERS = 2.5  # a site that takes as long as this many has a slow link
 
 
@@ -78,7 +79,7 @@ class Align:
     ) -> None:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
         self._plan, self._cells, self._learner = schedule.sums, len(context.topology.cells), trainer
-        self._cell = context.topology.cell_of(context.me)
+        self._cell, self._clock = context.topology.cell_of(context.me), clock
         self._holding = holding = Holding(context, schedule, clock)
         self._part = Part(context, schedule, clock.is_overdue, holding, self._spare_s)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
@@ -148,6 +149,7 @@ class Align:
         """End the turn under way after its next pass, and take no more."""
         self._part.is_closing = True
         self._part.changed.fire()
+        self._part.holding.changed.fire()  # for a hold of the whole passes
 
     def give_up(self) -> None:
         """Go to the seal with the last model that was handed on, if any."""
@@ -178,6 +180,7 @@ class Align:
             left_s=self._left_s(),
             cut_short=self._outcome.cut_short if self._outcome else None,
             is_idle=bool(course.is_idle),
+            more_passes=self._clock.purchase.passes,
         )
 
     def waiting(self) -> list[Waiting]:
@@ -263,7 +266,7 @@ class Align:
             alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (self._context.me,), results=(result,))
             return steering.after_turn(self._plan, self._cells, baton, own.log, alone)[0]
 
-        if current.course.passes > baton.handover.course.passes:
+        if current.course.passes > baton.handover.course.passes or self._context.is_associate:
             return current
         return await furthest_handover(self._context, self.batons, self.trainer, baton.handover, after)
 
@@ -279,7 +282,15 @@ class Align:
             self._has_joined = True
             self._tasks.spawn(self.trainer.awake_s.run())
             self._tasks.spawn(self._comparing.run())
+            if self._context.is_associate:
+                self._tasks.spawn(self._keep_asking())
             self._tasks.spawn(self._follow_batons()).add_done_callback(lambda _: self._changed.fire())
+
+    async def _keep_asking(self) -> None:
+        """An admitted site makes no batons. Its hosts tell it of each, unless they are away."""
+        while True:
+            await asyncio.sleep(max(self._context.patience_s, self._schedule.expected_s / ASSOCIATES_LOOKS))
+            self.batons.look_at_fellows(1)
 
     async def _follow_batons(self) -> None:
         self.trainer.give(None)
@@ -295,7 +306,7 @@ class Align:
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
             self._followed, self._unfinished = baton, baton if baton.turn else self._unfinished
             self._changed.fire()
-            chores = [self._keep_watch(baton, own)] if baton.turn else []
+            chores = [self._keep_watch(baton, own)] if baton.turn and not self._context.is_associate else []
             chores += [self._take_turn(own), own.log.keep_saving()] if own else []
             await race(self.batons.until_replaced(baton), self._prepare(baton, earlier, own), *chores)
             if own and own.log.end.baton:
@@ -313,7 +324,12 @@ class Align:
 
     async def _visit(self, visits: Visits) -> None:
         await until(lambda: self._part.has_average, self._part.changed)
-        self.batons.announce(steering.after_visits(self._plan, self._cells, await visits.run()))
+        model, told, trouble = await visits.run()
+        course = Course(adjusts=told.adjusts, average_loss=told.average_loss, loss=told.loss)
+        course = replace(course, is_falling=told.is_falling, is_idle=told.is_idle or UNSET)
+        course = replace(course, passes=model.passes if model else 0)
+        turn = next_turn(self._plan, course, self._cells) if self._plan.closing_passes and trouble != ORDERED else None
+        self.batons.announce(Baton(1, Handover(course, model), turn, trouble=trouble))
 
     async def _open_rounds(self, baton: Baton, tag: int, turn: Turn) -> Rounds:
         context, plan = self._context, self._plan
@@ -321,7 +337,7 @@ class Align:
         lit, welcome = (
             frozenset(s for cell in some for s in context.topology.cells[cell]) for some in (turn.cells, cells)
         )
-        log = Log(self._store, tag, lit, welcome - lit)
+        log = Log(self._store, tag, lit, (welcome | {context.me}) - lit)
         await log.open()
         owed = passes_left(plan, baton.handover.course, self._cell) - plan.handover_passes
         pacing = Pacing(self._schedule, turn, lambda: context.patience_s, self._slowness)
@@ -374,8 +390,8 @@ class Align:
                 own.attendance.fetched_slowly = took_s > SLOW_HANDOVERS * self._schedule.handover_s
         if own and baton.turn:
             own.attendance.is_fetching = False
-            present = partial(self._present, baton)
-            port.give(Work(own.tag, baton.turn, own.log, _names(handover), own.attendance.wants_addends, present))
+            present, wants = partial(self._present, baton), own.attendance.wants_addends
+            port.give(Work(own.tag, baton.turn, own.log, _names(handover), wants, present, handover.course.passes))
         if baton.turn and not (own and own.log.end.progress >= 1):  # or a restart would lose what the turn made
             await self._clear_away(baton, own)
         await asyncio.Future()
@@ -415,7 +431,12 @@ class Align:
         baton, peers = self._followed, self._context.peers
         assert baton and baton.turn
         handover, trouble = steering.after_turn(self._plan, self._cells, baton, log, whole)
-        if baton.turn.is_closing and log.end.tries >= baton.turn.passes:  # so an order came too late to cut anything
+        if not (self._part.is_closing or any(result.stopped_gaining for result in whole.results)):
+            course = extended(self._plan, handover.course, self._clock.purchase.site_passes, self._cells)
+            handover = replace(handover, course=course)
+        if (
+            handover.course.is_closed and log.end.tries >= baton.turn.passes
+        ):  # so an order came too late to cut anything
             return Baton(baton.number + 1, handover, None, baton.dark, trouble)
         dark = tuple(cell for cell in baton.dark if baton.turn.is_closing or not peers.is_up(self._counterpart(cell)))
         return self._following(baton, handover, dark, trouble)
@@ -430,7 +451,7 @@ class Align:
         was_stuck = self._part.is_leaving and self._is_stuck()
         sight = Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds, None, was_stuck)
         is_dry = bool(own and own.log.end.waits and own.log.end.lacks_trainers and own.attendance.is_untended)
-        is_writing = (has_left or rank.is_over) and self.trainer.owes_result
+        is_writing = (has_left or rank.is_over) and self.trainer.owes_result and not self._context.is_associate
         return replace(sight, left_with=self._left_with, is_writing=is_writing, lacks_trainers=is_dry)
 
     def _own_rounds(self) -> Rounds | None:

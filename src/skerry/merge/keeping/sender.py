@@ -28,7 +28,7 @@ class Sender:
     def __init__(self, context: Context, voter: Voter, copies: Mapping[str, Copy]) -> None:
         self._context, self._voter, self._copies = context, voter, copies
         plan = context.plan
-        self._rate_bytes_s = plan.sites[context.me].up_bytes_s
+        self._rate_bytes_s = plan.site(context.me).up_bytes_s
         self._copy_bytes = billed_bytes(plan, plan.merge.contribution_bytes)
         self._sum_bytes = billed_bytes(plan, plan.merge.total_bytes)
         self._restart_bytes = plan.budget.margin_bytes + plan.budget.tranche_bytes
@@ -72,10 +72,10 @@ class Sender:
                     standing = replace(standing, slow=True, late=False)
                 peers.share_standing(standing, Purpose.STORE)
 
-    def is_holding_back(self) -> bool:
-        """Whether it has the bytes for the spread, and will spend them on it unless somebody wants its last copies."""
+    def holding_back_s(self) -> float:
+        """In how long it will spend its bytes on the spread, unless somebody wants its last copies."""
         since, deadline_s = self._unclaimed_since, self._context.plan.merge.store_deadline_s
-        return since is not None and now() - since <= deadline_s
+        return 0.0 if since is None else max(0.0, since + deadline_s - now())
 
     def affords(self, claim: Claim, payload_bytes: float) -> bool:
         """Whether the policy would now let the site send this much."""

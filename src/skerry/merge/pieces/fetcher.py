@@ -74,7 +74,7 @@ class PieceFetcher:
         self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, 1.3, stalled_s))
         self._idle: set[int] = set()  # sources that have turned us down, or had nothing yet: one pull is enough
         self._pulls = PULLS_PER_SOURCE + is_long(
-            context.plan.sites[context.me].down_bytes_s, context.plan.link.round_trip_s
+            context.plan.site(context.me).down_bytes_s, context.plan.link.round_trip_s
         )
         self._running = False
         self._moved_at = 0.0  # when a piece last arrived, or was first wanted

@@ -48,9 +48,9 @@ class PieceStore:
             await self.put(series, dict(enumerate(pieces)))
             self._context.emit("mended", series=series)
 
-    def remember(self, series: str, pieces: Sequence[bytes]) -> None:
-        """Keep a series whole from memory, until the daemon ends."""
-        self._context.tasks.spawn(self.keep_whole(series, len(pieces), lambda: asyncio.sleep(0, pieces)))
+    def remember(self, series: str, pieces: Sequence[bytes]) -> asyncio.Task[None]:
+        """Keep a series whole from memory, until the task is cancelled."""
+        return self._context.tasks.spawn(self.keep_whole(series, len(pieces), lambda: asyncio.sleep(0, pieces)))
 
     async def drop(self, series: str, pieces: list[int] | None = None) -> None:
         """By default, the whole series. A disk that is too full even for this keeps them until the next start."""

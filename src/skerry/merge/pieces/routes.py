@@ -57,6 +57,12 @@ def via_averaged(context: Context, piece: int, route: Iterable[int]) -> Iterator
     yield from rest
 
 
+def of_associate(context: Context, piece: int) -> list[int]:
+    """All members of its cell pay alike. Other cells serve it only if none of those can."""
+    column = [site for site in context.topology.neighbours(context.me) if site not in context.members]
+    return [*rotated(context.members, context.topology.seat_of(context.me) + piece), *rotated(column, piece)]
+
+
 def eligible_keepers(context: Context, record: Record) -> list[int]:
     """The peers that may hold a decided contribution: those it names, and a few spares. Nobody looks further."""
     return list(dict.fromkeys([*record.keepers, *context.topology.keepers(record.site)[: 2 * KEEPERS]]))

@@ -54,7 +54,7 @@ class Assessor:
         return self._by_task[self._context.task.digest]
 
     def begin(self, weights: list[int]) -> None:
-        self.weight, self._weights = weights[self._context.me], weights
+        self.weight, self._weights = 0 if self._context.is_associate else weights[self._context.me], weights
         self.changed.fire()
 
     def end_aligning(self, outcome: Outcome | None = None) -> None:

@@ -44,11 +44,13 @@ class Hearing:
         scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
         scorers -= (mistaken := self.sums.of_another_kind)
         decliners = {*assessment.decliners, *assessment.stand_ins, *mistaken} - scorers - unread
-        self.weight, self.declined = (sum(weights[site] for site in each) for each in (scorers, decliners))
+        self.weight, self.declined = (
+            sum(weights[site] for site in each if site < sites) for each in (scorers, decliners)
+        )
         stakes = self._stakes(records)
         silent, answered = stakes.keys() - scorers, (scorers | decliners) - unread
         awaited = sorted(site for site in stakes if site < sites and site not in answered)
-        with_gaps = unread | {each.site for each in self.sums.gaps if each.lack != "finite"}
+        with_gaps = unread | {each.site for each in self.sums.gaps if each.lack not in ("finite", "months")}
         turnout = Turnout(silent, silent.difference(finishers), awaited, with_gaps)
         self.missing, self.verdict = awaited, Verdict(False, UNSCORED, is_open=True, is_unjudged=True)
         if 2 * self.weight > sum(weights):
@@ -57,6 +59,10 @@ class Hearing:
     @property
     def winners_sums(self) -> Withheld:
         return self.sums if self.verdict.ships else self.sums.without_candidate()
+
+    @property
+    def parents_sums(self) -> Withheld:
+        return self.sums.without_candidate().with_parent_final()
 
     @property
     def prefers_parent(self) -> bool:

@@ -4,8 +4,8 @@ The survey keeps any one site's clock or budget from ending aligning: nothing fo
 Judging waits for trainers that are scoring, and for any site whose score could turn the verdict round, either way:
 until the run's deadline, and for a least time beyond. It counts that time only while a quorum answers, and from the
 last progress. Surveys hand the total on, so that proposers which keep failing still come to an end.
-A quick order shortens the wait for sites that are down. It does not drop the passes for sites that still run,
-nor while the only sites that have them are down.
+A quick order that comes during that wait shortens it for sites that are down. It does not drop the passes for sites
+that still run, nor while the only sites that have them are down. One that came earlier has only closed aligning.
 """
 
 import asyncio
@@ -51,12 +51,15 @@ class Proposer:
         is_hurried: Callable[[int], bool],
         time_left_s: Callable[[], float],
         awaits_mending: Callable[[], bool],
+        *,
+        was_ordered: bool,
     ) -> None:
         """`is_hurried` is told how many sites' scores are on their way."""
         self._context, self._voter, self._is_hurried = context, voter, is_hurried
         self._total_weight, self._records = total_weight(records.values()), records
         self._time_left_s = time_left_s  # until the run's deadline
         self._awaits_mending = awaits_mending  # an order has closed aligning, and has not given the passes up
+        self._was_ordered = was_ordered  # before the seal began, so nobody knew what it would wait for
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
@@ -100,10 +103,22 @@ class Proposer:
                 self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
                 if self._judged > 1 and await self._has_news():  # a site came back while a later one was judged
                     self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
-            seal = replace(self._verdict, task=self._task)
+            seal = replace(
+                self._verdict,
+                task=self._task,
+                admitted=self._admitted_in(self._verdict.correction, self._verdict.refused),
+            )
         await self._ask(Relay(Accept(ballot, seal), hold_s))
         context.tasks.spawn(self._announce(seal, hold_s))
         return seal
+
+    def _admitted_in(self, *candidates: Candidate | None) -> dict[int, str]:
+        """Every site must write the same names, whichever admissions it has heard of."""
+        context, models = self._context, filter(None, candidates)
+        sites = sorted({site for each in models for site in each.shapers if site >= len(context.plan.sites)})
+        if not all(site in context.peers.directory for site in sites):
+            raise NoQuorum  # it will hear, or another site proposes
+        return dict(zip(sites, context.names(sites), strict=True))
 
     async def _announce(self, seal: Seal, hold_s: float) -> None:
         """Whoever misses this hears from a finished neighbour."""
@@ -167,6 +182,7 @@ class Proposer:
     async def _judge(self, candidate: Candidate | None) -> Findings | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
         context, first_at, last_at = self._context, now(), math.inf
+        self._admitted_in(candidate)
         hold_s, stalled_s, patient_s, most_chunks, most_weight, shift = context.patience_s / 2, 0.0, 0.0, 0, 0, 0
         fullest: dict[int, Assessment] = {}
         self._judged, mended_by = self._judged + 1, -math.inf
@@ -181,7 +197,8 @@ class Proposer:
             has_moved = state.chunks > most_chunks or found.weight > most_weight
             most_chunks, most_weight = max(most_chunks, state.chunks), max(most_weight, found.weight)
             mended_by = now() + LEAST_TRAINERS_S if state.trainerless else mended_by  # mending may take a restart
-            is_ailing = now() < mended_by or bool(state.pending if is_held else self._judged == 1)
+            may_return = self._was_ordered and self._idle_s < self._limit_s(is_patient=True)
+            is_ailing = now() < mended_by or bool(state.pending or may_return if is_held else self._judged == 1)
             is_ailing &= self._awaits_mending()
             is_ailing &= bool(candidate and (not is_held or (verdict.is_open and found.missing and not verdict.ships)))
             is_hurried = self._is_hurried(state.pending) and not is_ailing

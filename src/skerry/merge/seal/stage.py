@@ -5,6 +5,7 @@ for a number of gaps that grows with the logarithm of its place. So without faul
 many are down, few start together. A gap grows with the time that the seal has taken, so an outage sees few attempts.
 """
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -79,7 +80,7 @@ class Sealing:
         weights = [records[site].weight if site in records else 0 for site in range(len(context.plan.sites))]
         self._records = records
         self._assessor.begin(weights)
-        is_over = self._voter.seal() or context.peers.sealed
+        is_over = self._voter.seal() or context.peers.sealed or not context.plan.site(context.me).has_rows
         await race(self._take_part(None if is_over else align), self._learn(), self.bars.follow_trainer())
         seal = self._voter.seal()
         assert seal
@@ -119,7 +120,7 @@ class Sealing:
     def waiting(self) -> list[Waiting]:
         context = self._context
         down = context.names_down(context.topology.neighbours(context.me))
-        if self._voter.seal():
+        if self._voter.seal() or context.is_associate:
             return [Waiting(AWAITS_SEALED, down)]
         if (blockers := self._assessor.blockers()) is not None:
             return [Waiting(AWAITS_CANDIDATE, context.names(blockers))]
@@ -177,6 +178,8 @@ class Sealing:
             self._busy_until = now() + context.patience_s
         self.began_at = now()
         context.emit("sealing")
+        if context.is_associate:  # which never proposes
+            await asyncio.Future()
         self._proposer = Proposer(
             context,
             self._voter,
@@ -184,6 +187,7 @@ class Sealing:
             partial(self._is_hurried, self._order.quick.is_set(), self.began_at),
             self._time_left_s,
             lambda: self._order.quick.is_set() and not self._order.gives_up.is_set(),
+            was_ordered=self._order.quick.is_set(),
         )
         context.tasks.spawn(self._probe_at_last())
         order = proposers(context.plan)
@@ -219,13 +223,16 @@ class Sealing:
 
     def _time_left_s(self) -> float:
         """Until the deadline. Any order to finish asks for the result now."""
-        context = self._context
-        return 0.0 if context.peers.standing.has_order else context.plan.duration_s - self._clock.elapsed_s()
+        context, clock = self._context, self._clock
+        return (
+            0.0 if context.peers.standing.has_order else context.plan.duration_s + clock.terms.by_s - clock.elapsed_s()
+        )
 
     def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
         """An order that came before the seal was to close aligning, and not to drop scores that are coming."""
         waited_s = now() - max(began_at, self._context.peers.recovered_at)
-        return self._order.quick.is_set() and (not (was_ordered and pending) or waited_s > LEAST_TRAINERS_S)
+        awaits_scores = was_ordered and pending and waited_s <= LEAST_TRAINERS_S and not self._order.gives_up.is_set()
+        return self._order.quick.is_set() and not awaits_scores
 
     async def _until_turn(self, began_at: float, gaps: float) -> None:
         context, voter = self._context, self._voter

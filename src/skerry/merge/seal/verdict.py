@@ -23,6 +23,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.class_shares import MOST_EXACT
+from skerry.formats.evidence import MODELS
 from skerry.formats.manifest import Unheard
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
@@ -42,6 +43,7 @@ DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: 
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
 NEW_RECALL = 0.5  # a model that finds so much more of a class's rows than its parent has learned something new
+UNKNOWN = 0.25  # the recall below which a model does not know a class
 LACKING = 0.25  # of a class's share of other rows, under which a few rows do not stand for it
 
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
@@ -81,6 +83,8 @@ def verdict(sums: Withheld, chosen: Metric | None, stakes: Stakes, sites: Turnou
     """`sums` are those of the sites that have scored, and `chosen` is the plan's metric."""
     heldout = sums.heldout if sums.heldout and _may_judge(sums.heldout, sums) else None
     gains, is_clear = _gains(sums, heldout, chosen)
+    if not gains and (_has_learned_a_class(sums, "average") or _recent_lead(sums, chosen) > CLEARLY):
+        gains = all(_headline_lead(each, chosen) >= -CLEARLY for each in (sums, heldout) if each and each.final)
     witness = heldout if heldout and _is_suspect(sums) else sums
     unheard = _too_much(witness, stakes, sites.unheard)
 
@@ -104,15 +108,36 @@ def verdict(sums: Withheld, chosen: Metric | None, stakes: Stakes, sites: Turnou
 def prefers_parent(sums: Withheld, chosen: Metric | None) -> bool:
     """Whether the final model of these sums fails to beat the parent, by the test that it took against the average.
 
-    Rows of a new fault may be too few to count in that. So a parent that misses most of some class is never preferred.
+    Kept rows may be out of date, so they have a say only where this month's show no clear difference.
+    Rows of a new fault may be too few to count. So a parent that misses most of some class is never preferred.
     """
-    weight, sums = sums.weight, sums.against_parent()
+    if _has_learned_a_class(sums, "parent"):
+        return False
+    weight, recent, sums = sums.weight, sums.months and sums.months[0].against_parent(), sums.against_parent()
+    if recent and sums.final and 2 * min(recent.weight, sums.weight) > weight:
+        recent = replace(recent, wanted=sums.wanted, heldout=sums.heldout, sampled_rows=sums.sampled_rows)
+        sums = recent if abs(_headline_lead(recent, chosen)) > CLEARLY else sums
     heldout = sums.heldout if sums.heldout and _may_judge(sums.heldout, sums) else None
     witnesses = [each for each in (sums, heldout) if each and each.final]
     if 2 * max((each.weight for each in witnesses), default=0) <= weight:
         return False
     recalls = filter(None, map(_recall_changes, witnesses))
     return not (any((each.changes > NEW_RECALL).any() for each in recalls) or _gains(sums, heldout, chosen)[0])
+
+
+def _recent_lead(sums: Withheld, chosen: Metric | None) -> float:
+    """On this month's rows alone, where kept rows judge too."""
+    is_known = sums.months and 2 * sums.months[0].weight > sums.weight and not _is_suspect(sums)
+    return _headline_lead(sums.months[0], chosen) if is_known else 0
+
+
+def _has_learned_a_class(sums: Withheld, rival: str) -> bool:
+    """A fault of a few rows may have none that judges. But a model that misses those which trained cannot know it."""
+    if not sums.trained:
+        return False
+    final, other = sums.trained[0], sums.trained[MODELS.index(rival)]
+    counts = zip(final.rows, final.found, other.found, strict=True)
+    return any(ours - theirs > max(1, NEW_RECALL * rows) and theirs < UNKNOWN * rows for rows, ours, theirs in counts)
 
 
 def _too_much(sums: Withheld, stakes: Stakes, away: Collection[int]) -> Unheard | None:

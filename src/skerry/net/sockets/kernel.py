@@ -19,6 +19,7 @@ _TCP_INFO = struct.Struct("=2xB13xI36xI40xI16xQ8xI4xI4xI44xQQ8xI")
 _TCP_NOTSENT_LOWAT = 25  # which some builds of Python do not name
 TCP_SAVE_SYN, _TCP_SAVED_SYN = 27, 28
 _TCP_FASTOPEN_NO_COOKIE = 34
+_TCP_RTO_MAX_MS, _RETRY_RANGE_S = 44, (1, 120)  # since Linux 6.15
 _SO_MAX_PACING_RATE = 47
 
 
@@ -83,6 +84,15 @@ def new_socket(family: int, link: LinkPlan, mss_bytes: int = ETHERNET_MSS) -> so
 def give_up_after(sock: socket.socket, patience_s: float) -> None:
     """The kernel ends a dial that gets no answer, and a connection whose bytes the other end does not take."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * max(_LEAST_GIVE_UP_S, 2 * patience_s)))
+
+
+def retry_within(sock: socket.socket, wait_s: float) -> bool:
+    """Bounds the kernel's waits between tries at a lost packet, which double otherwise. False if it cannot."""
+    least_s, most_s = _RETRY_RANGE_S
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, round(1000 * min(max(least_s, wait_s), most_s)))
+        return True
+    return False
 
 
 def space_packets(sock: socket.socket, rate_bytes_s: float) -> None:

@@ -13,13 +13,22 @@ from skerry.budget.meter import Purpose
 from skerry.net.flow.pacing import PacedQueue, Priority
 from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import Malformed
-from skerry.net.sockets.kernel import Address, acknowledge_lazily, counters, dial, give_up_after, space_packets
+from skerry.net.sockets.kernel import (
+    Address,
+    acknowledge_lazily,
+    counters,
+    dial,
+    give_up_after,
+    retry_within,
+    space_packets,
+)
 from skerry.net.sockets.socket_meter import SocketMeter
 
 _READ_BYTES = 2**14
 _MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
 _MOST_UNPROVEN_BYTES = 2**13  # a handshake and a greeting take under 2 kB
 _LONGEST_ACK_DELAY_S = 0.25
+_RETRIES_A_PATIENCE = 4  # of a stalled segment, so that the connection goes on soon after an outage
 _CATCH_UP = 1.15  # times its pace, for the kernel
 _LEAST_KERNEL_SHARE = 0.125  # of the uplink, since control messages wait behind what the kernel holds back
 
@@ -30,6 +39,8 @@ class Stall(NamedTuple):
     timeouts: int = 0
     size_bytes: int = 0  # at most
     lasted_s: float = 0.0  # at least
+    may_be_forgotten: bool = True  # by a firewall
+    may_be_too_large: bool = True  # for the path
 
 
 class MeteredSocket:
@@ -60,6 +71,9 @@ class MeteredSocket:
         self._delivered_s = self._stalled_s = 0.0
         self._patience_s = link_state.plan.patience_s  # as the kernel was last told
         self.stall = Stall()
+        self._paused_s = self._outlived_s = 0.0  # its longest pause, and the longest after which the peer was heard
+        self._full_packet_at = math.inf  # the written bytes that include the first one
+        self._is_retried_often = False
 
     async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
         await self._pay(len(first_bytes), purpose)
@@ -147,7 +161,15 @@ class MeteredSocket:
         now_s, unacked = time.monotonic(), self._written_bytes - kernel.bytes_acked
         if delivered or not self.stall.timeouts:
             self._stalled_s = now_s
+        if kernel.timeouts or self.stall.timeouts:  # only meanwhile, since a crowded link may need longer waits
+            wait_s = self._patience_s / _RETRIES_A_PATIENCE if kernel.timeouts else math.inf
+            self._is_retried_often = retry_within(self._sock, wait_s)
         self.stall = Stall(kernel.timeouts, min(unacked, kernel.segment_bytes), now_s - self._stalled_s)
+        if self._is_retried_often:  # or a new connection would be the quicker way out of an outage too
+            self.stall = self.stall._replace(
+                may_be_forgotten=self._paused_s > self._outlived_s,
+                may_be_too_large=kernel.bytes_acked < self._full_packet_at,
+            )
         if self._patience_s != (patience_s := self._link_state.patience.usual_s):
             self._patience_s = patience_s
             give_up_after(self._sock, patience_s)
@@ -218,12 +240,20 @@ class MeteredSocket:
         self._link_state.watch(self)
 
     def _transmit(self, data: bytes) -> None:
-        self.wrote_s = time.monotonic()
+        self.wrote_s = self._end_pause()
         self._written_bytes += len(data)
+        if len(data) >= self.meter.packets.segment_bytes:
+            self._full_packet_at = min(self._full_packet_at, self._written_bytes)
         self._waiting_bytes += len(data)
         self._depart(data)
         if self._waiting_bytes:
             self._flowing.clear()
+
+    def _end_pause(self) -> float:
+        now_s = time.monotonic()
+        if not self.stall.timeouts:
+            self._paused_s = max(self._paused_s, now_s - max(self.heard_s, self.wrote_s))
+        return now_s
 
     def _depart(self, data: bytes) -> None:
         self._write(data)
@@ -273,7 +303,8 @@ class MeteredSocket:
 
     def _arrive(self, data: bytes | str) -> None:
         self._arrived.append(data)
-        self.heard_s = time.monotonic()
+        self.heard_s = self._end_pause()
+        self._outlived_s = max(self._outlived_s, self._paused_s)
         self._readable.set()
 
     async def _take(self) -> bytes:

@@ -35,7 +35,7 @@ class Generations:
         self, plan: Plan, identity: Identity, path: Path | None, emit: Emit, on_news: Callable[[], None]
     ) -> None:
         self._on_news, self._least = on_news, dict(identity.generations)
-        self._names = {OBSERVER: OBSERVER_NAME} | {index: site.name for index, site in enumerate(plan.sites)}
+        self.names = {OBSERVER: OBSERVER_NAME} | {index: site.name for index, site in enumerate(plan.everyone)}
         stamp = identity.authority_pem if plan.version >= FIRST_STAMPED_VERSION else ""  # true in all of a fleet's runs
         self._record, recorded = Record(path, stamp) if path else None, {}
         self.has_heard = False  # from a site, since this process started
@@ -55,12 +55,12 @@ class Generations:
         """Of the run's machines that have been replaced."""
         if not self._least:
             return {}
-        return {index: self._least[name] for index, name in self._names.items() if name in self._least}
+        return {index: self._least[name] for index, name in self.names.items() if name in self._least}
 
     def hear(self, by_index: Mapping[int, int]) -> None:
         """Only from a site of this run whose own key is not retired."""
         self.has_heard = True
-        self._learn({self._names[index]: number for index, number in by_index.items() if index in self._names})
+        self._learn({self.names[index]: number for index, number in by_index.items() if index in self.names})
 
     def meet(self, name: str, generation: int) -> None:
         self._learn({name: generation})

@@ -13,7 +13,7 @@ from skerry.formats.plan import Plan
 from skerry.net.addresses import Listing
 from skerry.net.frames import Malformed
 
-WIRE_VERSION = 13
+WIRE_VERSION = 14
 _DIGEST_BYTES = 8
 OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
 
@@ -38,6 +38,7 @@ class Greeting(Struct, frozen=True, array_like=True):
     retired: bool = False  # the receiver's key has been replaced
     generations: dict[int, int] = {}  # of the machines that the sender knows to be replaced, by index
     addresses: dict[int, Listing] = {}  # of the sender, and of the sites that it knows to have moved
+    holder: str = ""  # another site, which was admitted under the index that the receiver has claimed
 
     @classmethod
     def of(cls, plan: Plan, *, listening: bool) -> Self:
@@ -46,7 +47,7 @@ class Greeting(Struct, frozen=True, array_like=True):
         return cls(WIRE_VERSION, model, bytes.fromhex(plan.digest)[:_DIGEST_BYTES], process)
 
     def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        return msgspec.msgpack.encode(msgspec.structs.astuple(self)[: None if self.holder else -1])
 
     def for_earlier_run(self, body: bytes, plans: Iterable[str]) -> "tuple[str, Greeting] | None":
         """If the peer's greeting is for one of these plans: that plan's digest, and a greeting that agrees with it."""
@@ -73,6 +74,11 @@ class Greeting(Struct, frozen=True, array_like=True):
             raise OwnKeyRetired(
                 "this site's key was retired when its machine was replaced or left the roster; use its newest bundle. "
                 "If this is it, authority/ is from an older backup: `provision --replace` this machine again"
+            )
+        if theirs.holder and theirs.plan == self.plan:
+            raise OwnKeyRetired(
+                f"{theirs.holder} was admitted in this site's place, so authority/ is from a backup. Put its row "
+                "back, provision where the sites can be reached, and start this site from its new bundle alone"
             )
         if theirs.model != self.model:
             raise Mismatch(f"it has another model or other initial weights{OTHER_RUN}")

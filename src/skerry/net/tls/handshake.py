@@ -40,7 +40,7 @@ class PeerInfo(NamedTuple):
     frames: list[Frame]  # that came right behind the greeting
     earlier_plan: str | None = None  # the digest of the earlier run that the peer is still in
     told: dict[int, int] | None = None  # the generations in our own greeting
-    earlier_name: str | None = None  # that of its certificate, with `earlier_plan`
+    name: str | None = None  # that of a dialler's certificate
 
 
 class Handshakes:
@@ -66,7 +66,7 @@ class Handshakes:
     def name_of(self, peer: int) -> str:
         if peer in OBSERVERS:
             return OBSERVER_NAME
-        return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
+        return self._generations.names.get(peer, f"site number {peer}")
 
     async def dial(self, stream: Stream, peer: int, address: Address) -> PeerInfo:
         await stream.connect(address, PREAMBLE.pack(self.token, self._claim), Purpose.UPKEEP)
@@ -95,11 +95,13 @@ class Handshakes:
         greeting, frames = await _greeting(stream)
         earlier_plan, own = self._greeting.for_earlier_run(greeting, earlier_plans) or (None, self._greeting)
         # A name that this run lacks has left only if it calls from an earlier run. It may be new in a later one.
-        has_left = bool(earlier_plan) and name not in (OBSERVER_NAME, *(site.name for site in self._plan.sites))
+        has_left = bool(earlier_plan) and name not in self._generations.names.values()
         retired = has_left or generation < self._generations.least(name)
         own = replace(own, retired=retired, generations={} if earlier_plan else self._generations.by_index())
         if name == self.name_of(peer) != OBSERVER_NAME and not retired and not earlier_plan:
             own = replace(own, addresses=self._addresses.latest_moves())
+        elif peer >= len(self._plan.sites) and peer not in OBSERVERS and name not in self._generations.names.values():
+            own = replace(own, holder="" if earlier_plan else self._generations.names.get(peer, ""))
         await stream.send(Frame(Kind.GREETING, purpose, body=own.encode()))
         stream.flush()
         if retired:
@@ -107,11 +109,13 @@ class Handshakes:
         self._generations.meet(name, generation)
         theirs = own.check(greeting)
         if earlier_plan:  # the roster may have changed since, so its index says nothing
-            return PeerInfo(None, generation, frames, earlier_plan, earlier_name=name)
-        if name != self.name_of(peer):
+            return PeerInfo(None, generation, frames, earlier_plan, name=name)
+        names = self._generations.names  # a new site brings its admission, and until then may ask nothing else
+        is_new = peer >= len(self._plan.sites) and peer not in names and name not in names.values()
+        if name != self.name_of(peer) and not is_new:
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
         process = None if peer in (*OBSERVERS, self.index) else self._hear(name, generation, theirs)
-        return PeerInfo(process, generation, frames, told=own.generations)
+        return PeerInfo(process, generation, frames, told=own.generations, name=name)
 
     def _hear(self, name: str, generation: int, theirs: Greeting) -> int | None:
         """Returns the peer's process. Its key may have been retired during the handshake."""

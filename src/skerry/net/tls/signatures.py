@@ -8,26 +8,17 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
-from skerry.formats.messages import Order
+from skerry.formats.orders import Deed, End, Order
 from skerry.net.tls.identity import FIRST_GENERATION, KEY_FILE, OBSERVER_NAME, Identity, named_in
 
 
-def sign_order(
-    identity_dir: Path,
-    plan_digest: str,
-    cutoff_s: float,
-    *,
-    quick: bool = False,
-    gives_up: bool = False,
-    excused: tuple[int, ...] = (),
-    number: int = 0,
-) -> Order:
+def sign_order(identity_dir: Path, plan_digest: str, deed: Deed) -> Order:
     pem = (identity_dir / KEY_FILE).read_bytes()
     key = load_pem_private_key(pem, None)
     assert isinstance(key, Ed25519PrivateKey)
     certificate = x509.load_pem_x509_certificate(pem).public_bytes(Encoding.DER)
-    order = Order(cutoff_s, certificate, b"", quick, gives_up, excused, number)
-    return msgspec.structs.replace(order, signature=key.sign(_signed_text(plan_digest, order)))
+    deed = msgspec.msgpack.decode(msgspec.msgpack.encode(deed), type=Deed)  # as sites will read it: 1 as 1.0
+    return Order(deed, certificate, key.sign(_signed_text(plan_digest, deed)))
 
 
 def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generation: int | None = None) -> bool:
@@ -35,21 +26,27 @@ def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generat
 
     By default, that is the generation which the bundle demands.
     """
+    least_generation = least_generation or identity.generations.get(OBSERVER_NAME, FIRST_GENERATION)
+    return signers_generation(identity.authority_pem, plan_digest, order) >= least_generation
+
+
+def signers_generation(authority_pem: str, plan_digest: str, order: Order) -> int:
+    """0 unless an observer of that authority's fleet signed it for this plan."""
     try:
         certificate = x509.load_der_x509_certificate(order.certificate)
-        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(identity.authority_pem.encode()))
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority_pem.encode()))
         if not isinstance(key := certificate.public_key(), Ed25519PublicKey):
-            return False
-        key.verify(order.signature, _signed_text(plan_digest, order))
+            return 0
+        key.verify(order.signature, _signed_text(plan_digest, order.deed))
         name, generation = named_in(certificate)
     except (ValueError, TypeError, InvalidSignature):
-        return False
-    return name == OBSERVER_NAME and generation >= (
-        least_generation or identity.generations.get(name, FIRST_GENERATION)
-    )
+        return 0
+    return generation if name == OBSERVER_NAME else 0
 
 
-def _signed_text(plan_digest: str, order: Order) -> bytes:
-    command = "skerry finish" + " --quick" * order.quick + " --give-up" * order.gives_up
-    command += f" #{order.number}" * bool(order.number)
-    return msgspec.msgpack.encode((command, plan_digest, float(order.cutoff_s), *order.excused))
+def _signed_text(plan_digest: str, deed: Deed) -> bytes:
+    if not isinstance(deed, End):
+        return msgspec.msgpack.encode(("skerry order", plan_digest, deed))
+    command = "skerry finish" + " --quick" * deed.quick + " --give-up" * deed.gives_up  # as earlier releases signed it
+    command += f" #{deed.number}" * bool(deed.number)
+    return msgspec.msgpack.encode((command, plan_digest, float(deed.cutoff_s), *deed.excused))

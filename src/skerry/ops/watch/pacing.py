@@ -1,7 +1,7 @@
 """When each site is asked next, so that its share of the observer's allowance lasts for the whole run. No I/O.
 
 Sites are asked at different times. Each tells of the turn and its loss, so these are far fresher than any one site.
-Times are on the run's clock. They decide only when bytes are spent, and never how many.
+Times count from the run's start. They decide only when bytes are spent, and never how many.
 """
 
 import math
@@ -90,9 +90,10 @@ def share_bytes(plan: Plan, site: int) -> int:
 
 @dataclass(frozen=True)
 class Pace:
-    plan: Plan  # as ordered
+    plan: Plan  # as ordered, and with its times put off by pauses
     every_s: float  # the least time between two looks at a site that answers, until the run has ended
     ended_s: float | None = None  # when a site was first seen to have finished
+    paused_s: float | None = None  # in all, if the site that answered last is paused
 
     def due_s(self, site: int, account: Account) -> float | None:
         """None if the site is not to be asked again."""
@@ -106,16 +107,24 @@ class Pace:
         due_s = self._time_of(done + (1 - done) * (0.25 + 1.5 * chance) / max(2, looks))
         due_s = max(due_s, asked_s + self.every_s * (1 + chance))
         if looks == 1:  # kept to see the end. A run may be late, so the sites use theirs one after another
-            due_s = max(due_s, self._time_of(PLANNED_SHARE + (1 - PLANNED_SHARE) * site / len(self.plan.sites)))
+            due_s = max(due_s, self._time_of(PLANNED_SHARE + (1 - PLANNED_SHARE) * site / len(self.plan.everyone)))
         elif account.failure and account.unreported_bytes < account.dearest_bytes:  # only closed ports, which are cheap
             due_s = min(due_s, asked_s + max(patience_s, (asked_s - (account.heard_s or 0)) / 2))
+        if self.paused_s is not None:  # which may last for any time
+            due_s = max(due_s, asked_s + self.paused_s * (1 + chance) / 2)
         if self.ended_s is not None:  # sites leave soon after the end
             due_s = min(due_s, max(self.ended_s, asked_s) + max(min(patience_s, self.every_s), asked_s - self.ended_s))
         return due_s
 
+    def limit_bytes(self, site: int, account: Account) -> int:
+        """What `fetch --current` has taken comes out of the rest of the allowance first."""
+        own_bytes = share_bytes(self.plan, site)
+        fetched_bytes = account.snapshot.site.current_bytes if account.snapshot else 0
+        return own_bytes + min(fetched_bytes, (self.plan.observer_bytes(site) - own_bytes) * 3 // 4)
+
     def looks_left(self, site: int, account: Account) -> int:
         """Any look may need a new connection, and must leave room for a last one that does too."""
-        room_bytes = share_bytes(self.plan, site) - account.spent_bytes - account.dearest_bytes
+        room_bytes = self.limit_bytes(site, account) - account.spent_bytes - account.dearest_bytes
         return (room_bytes >= 0) + max(0, (room_bytes - account.dearest_bytes) // account.look_bytes + 1)
 
     def has_said_all(self, account: Account) -> bool:

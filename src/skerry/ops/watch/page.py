@@ -12,18 +12,19 @@ from skerry.fleet.units import format_bytes, format_duration, format_time
 from skerry.formats.plan import is_unmetered
 from skerry.formats.status import Phase
 from skerry.ops.overview import needs
+from skerry.ops.progress import RECALLS, RISING, SCORE, describe_rows
 from skerry.ops.status_rows import fleet_rows, site_rows, words
 from skerry.ops.watch.chart import chart_of
-from skerry.ops.watch.pacing import Account, share_bytes
+from skerry.ops.watch.pacing import Account
 from skerry.ops.watch.watcher import Sight
 from skerry.verify.wording import Row
 
 MOST_ROWS, MOST_NAMED_SITES = 8, 48
 STATES = (*get_args(Phase), "no_answer", "not_heard_yet", "no_longer_asked")
-_SECTIONS = {"Waiting": "waits", "Suspect": "suspects"} | dict.fromkeys(
+_SECTIONS = {SCORE: "score", "Waiting": "waits", "Suspect": "suspects"} | dict.fromkeys(
     ("Excluded", "Problem", "Files", "No answer"), "problems"
 )
-_DRAWN = "Run", "Phases", "Clock", "Budget", "Watching"
+_DRAWN = "Run", "Phases", "Clock", "Budget", "Watching", RECALLS
 _TEMPLATES = jinja2.Environment(
     loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
 )
@@ -52,17 +53,20 @@ class Page:
         self._sight, self.now_s, self.plan, self.fleet = sight, now_s, sight.pace.plan, sight.overview
         plan, fleet = self.plan, self.fleet
         self.states = [_state(account, site in sight.due_s) for site, account in enumerate(sight.accounts)]
+        for index, phase in enumerate(fleet.associates.values(), len(plan.sites)):
+            self.states[index] = phase if phase == "finished" else self.states[index]
         self.ages = [self._age([account]) for account in sight.accounts]
         self.flagged = {*fleet.problems, *fleet.excluded, *(each.site for each in fleet.suspects)}
         self.shows_names = len(plan.sites) <= MOST_NAMED_SITES
         self.has_ended = sight.pace.ended_s is not None
         self.turn = fleet.align.cells if fleet.align and "aligning" in fleet.phases and not self.has_ended else ()
 
-        regions = defaultdict(list)
+        regions, associates = defaultdict(list), range(len(plan.sites), len(plan.everyone))
         for index, site in enumerate(plan.sites):
             regions[site.region].append(index)
         self.whole = self._group("", range(len(plan.sites)))
         self.cells = [self._group(f"Cell {index}", cell) for index, cell in enumerate(plan.cells)]
+        self.cells += [self._group("Outside the cells", associates)] if associates else []
         self.regions = [self._group(name or "(none)", regions[name]) for name in sorted(regions) if any(regions)]
         self.regions.sort(key=lambda each: -each.states.get("no_answer", 0) / len(each.sites))
 
@@ -70,14 +74,17 @@ class Page:
         self.spenders = sorted(sites, key=lambda site: -site.bytes_spent / site.budget_bytes)[:4]
         self.purposes = sum((Counter(site.bytes_by_purpose) for site in sites), Counter[str]()).most_common()
         dearest = max(range(len(plan.sites)), key=lambda site: sight.accounts[site].spent_bytes)
-        self.cost = sight.accounts[dearest].spent_bytes, share_bytes(plan, dearest)
+        self.cost = sight.accounts[dearest].spent_bytes, sight.pace.limit_bytes(dearest, sight.accounts[dearest])
         self.spent_sites = sum(
-            site not in sight.due_s and not account.has_finished for site, account in enumerate(sight.accounts)
+            site not in sight.due_s and state != "finished" for site, state in enumerate(self.states)
         )
 
         self.align_age = self._newest(site.site for site in sites if site.align == fleet.align)
         average_loss = fleet.align.loss_before if fleet.align else None
         self.withheld = chart_of((point[1:] for point in sight.losses), average_loss)
+        self.score = chart_of(point[1:] for point in sight.scores)
+        self.score_age = self.age_of(fleet.so_far.sites if fleet.so_far else ())
+        self.recalls = [*self._recalls()]
         self.training = chart_of((each.elapsed_s, each.median_loss) for each in fleet.trend)
         self.rows: dict[str, list[tuple[str, str, str]]] = defaultdict(list)
         for label, text, age in self._aged_rows():
@@ -102,6 +109,8 @@ class Page:
                 f"No site answers. The run may have ended: sites leave {format_duration(plan.merge.linger_s)} "
                 "after they finish. Start their nodes again to fetch the model."
             )
+        if self._sight.pace.paused_s is not None:
+            return f"The run was paused when a site last answered, {self._newest(self.fleet.sites)}."
         if self.now_s > plan.duration_s:
             return "The deadline has passed, and no site has been seen with the final model."
         return None
@@ -120,7 +129,7 @@ class Page:
             return
         site = list(self._sight.by_name).index(name)
         cell = next(cell.name for cell in self.cells if site in cell.sites)
-        yield "Place", ", ".join(filter(None, (cell, self.plan.sites[site].region)))
+        yield "Place", ", ".join(filter(None, (cell, self.plan.site(site).region)))
         yield "Age", self.ages[site]
         yield "Next look", self.next_look([site])
         if account.failure:
@@ -140,6 +149,7 @@ class Page:
         ages = {
             "Aligning": self.align_age,
             "Turn": self.align_age,
+            SCORE: self.score_age,
             "Order": self.whole.age,
             "Files": self.whole.age,
             "Excluded": self.age_of(fleet.excluded),
@@ -150,9 +160,20 @@ class Page:
         newest = self._newest(fleet.sites)  # the others tell of the result, which does not change
         for label, text in fleet_rows(self.plan, dataclasses.replace(fleet, waiting=waits), MOST_ROWS):
             if label not in _DRAWN and (self.turn or label != "Turn"):
-                yield label, text, next(wait_ages) if label == "Waiting" else ages.get(label, newest)
+                age = self.score_age if text.startswith(RISING) else ages.get(label, newest)
+                yield label, text, next(wait_ages) if label == "Waiting" else age
         if older := waits[MOST_ROWS:]:
             yield "Waiting", f"and {len(older):,} more", self.age_of(name for x in older for name in x.waiting_at)
+
+    def _recalls(self) -> Iterator[tuple[str, float, str, str]]:
+        """A class may go by older models than the score does."""
+        known, ages = self.fleet.so_far, dict[int, str]()
+        for each in known.recalls if known else ():
+            if each.since not in ages:
+                sites = (x.snapshot.site for x in self._sight.accounts if x.snapshot)
+                ages[each.since] = self.age_of(x.site for x in sites if x.current and x.current.passes >= each.since)
+            assert known
+            yield each.name, each.recall, describe_rows(each, known), ages[each.since]
 
     def _group(self, name: str, sites: Sequence[int]) -> Group:
         accounts, counts = [self._sight.accounts[site] for site in sites], Counter(self.states[site] for site in sites)

@@ -7,12 +7,14 @@ import time
 from dataclasses import dataclass
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from skerry.daemon.calling import Caller
 from skerry.daemon.inspection import STATUS
 from skerry.formats.plan import Plan
 from skerry.formats.status import as_ordered
 from skerry.ops.overview import Overview, overview_of
-from skerry.ops.watch.logbook import Logbook
+from skerry.ops.watch.logbook import Logbook, Points
 from skerry.ops.watch.pacing import Account, Pace
 
 TICK_S = 0.5
@@ -24,16 +26,20 @@ class Sight:
 
     pace: Pace
     accounts: tuple[Account, ...]
-    losses: tuple[tuple[int, float, float], ...]
+    losses: Points
+    scores: Points = ()
 
     @cached_property
     def due_s(self) -> dict[int, float]:
-        times = {site: self.pace.due_s(site, account) for site, account in enumerate(self.accounts)}
+        """An associate that has left with the result is not asked."""
+        delivered = {name for each in self.accounts if each.snapshot for name in each.snapshot.site.delivered}
+        asked = ((n, each) for n, each in enumerate(self.accounts) if self.pace.plan.site(n).name not in delivered)
+        times = {site: self.pace.due_s(site, account) for site, account in asked}
         return {site: due_s for site, due_s in times.items() if due_s is not None}
 
     @cached_property
     def by_name(self) -> dict[str, Account]:
-        return {site.name: account for site, account in zip(self.pace.plan.sites, self.accounts, strict=True)}
+        return {site.name: account for site, account in zip(self.pace.plan.everyone, self.accounts, strict=True)}
 
     @cached_property
     def overview(self) -> Overview:
@@ -70,7 +76,7 @@ class Watcher:
         self._looks |= {site: asyncio.create_task(self._look(observer, site)) for site in due}
 
     async def _look(self, observer: Caller, site: int) -> Account:
-        account, name = self.sight.accounts[site], self._plan.sites[site].name
+        account, name = self.sight.accounts[site], self._plan.site(site).name
         snapshots, reasons = await observer.inspect(STATUS, [site])
         if snapshots:
             return account.answered(snapshots[name], self.now_s())
@@ -83,6 +89,14 @@ class Watcher:
 
     def _sight(self) -> Sight:
         accounts = self._logbook.accounts
-        plan = as_ordered(self._plan, (each.snapshot.site for each in accounts if each.snapshot))
+        heard = sorted(
+            (each for each in accounts[: len(self._plan.sites)] if each.snapshot), key=lambda each: each.heard_s or 0
+        )
+        sites = [each.snapshot.site for each in heard if each.snapshot]
+        plan = as_ordered(self._plan, sites)
+        paused_s = plan.start_unix_s - self._plan.start_unix_s  # this clock runs on, so the run's times come later
+        cutoff_s = plan.cutoff_s + paused_s * all(each.elapsed_s < plan.cutoff_s for each in sites)
+        plan = replace(self._plan, cutoff_s=cutoff_s, duration_s=plan.duration_s + paused_s)
+        pause_s = paused_s if sites and sites[-1].is_paused else None
         ended_s = min((each.finished_s for each in accounts if each.finished_s is not None), default=None)
-        return Sight(Pace(plan, self._every_s, ended_s), accounts, self._logbook.losses)
+        return Sight(Pace(plan, self._every_s, ended_s, pause_s), accounts, self._logbook.losses, self._logbook.scores)

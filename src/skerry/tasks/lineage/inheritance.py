@@ -6,6 +6,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from skerry.data.devices import tolerated
@@ -53,7 +54,8 @@ class Heir:
         has_numbers = bool(rows and self._real and not self._real[-1].is_floating_point() and self._real[-1].ndim == 1)
         blended = rows if has_numbers or parent.has_classes else ()
         has_classes, has_quantities = parent.has_classes and not unlike, parent.has_quantities and not unlike
-        return Inheritance(placed.added, outputs, blended, unlike, has_classes, parent.taught, has_quantities)
+        found = Inheritance(placed.added, outputs, blended, unlike, has_classes, parent.taught, has_quantities)
+        return replace(found, ancestors=parent.ancestors)
 
     @cached_property
     def _read(self) -> tuple[object, Names | None]:

@@ -15,7 +15,8 @@ from safetensors.numpy import load_file
 
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout
-from skerry.formats.lineage import Added, Form, Taught
+from skerry.formats.lineage import Added, Ancestor, Form, Taught
+from skerry.formats.manifest import ancestry
 from skerry.formats.structure import SCALES_PREFIX, Scaling
 from skerry.tasks.lineage.fingerprint import made_up_state
 from skerry.tensors.files import read_manifest
@@ -23,6 +24,7 @@ from skerry.tensors.scales import Scales, unfold
 from skerry.tensors.state import State
 
 LEAST_FIT = 0.5  # of the file's values; a file of which less fits is another model's
+NO_MANIFEST = "that file has no manifest, so nothing shows whose rows trained it"
 
 
 class Parent:
@@ -36,6 +38,7 @@ class Parent:
         manifest = read_manifest(path)
         self.name, self.scales = (manifest.run, manifest.scales) if manifest else (path.name, Scales())
         self.form, self.taught = (manifest.form, manifest.taught) if manifest else (Form(), Taught())
+        self.ancestors = ancestry(manifest) if manifest else (Ancestor(path.name, gap=NO_MANIFEST),)
         self.scales = self.form.idle_scales | self.scales
         self.has_classes = bool(manifest and manifest.scorecard and manifest.scorecard.classes)
         self.has_quantities = bool(manifest and manifest.class_mix.are_quantities) and not self.has_classes

@@ -102,7 +102,8 @@ def has_plain_parent(layout: Layout | None) -> bool:
 
 def line_for(found: SiteRanges, layout: Layout | None = None, covering: SiteRanges | None = None) -> str:
     """The advice that ends a refusal in a run with this layout."""
-    features, targets = found.features, None if has_plain_parent(layout) else found.targets
+    has_new_targets = layout and layout.inheritance.outputs and found.targets and found.targets.axis == -1
+    features, targets = found.features, found.targets if has_new_targets or not has_plain_parent(layout) else None
     for scaling in layout.scalings if layout and layout.inherited else ():
         if features and scaling.given and not (scaling.outputs or scaling.size % len(features.ranges)):
             features = _with_dead_sensors(features, scaling.given)

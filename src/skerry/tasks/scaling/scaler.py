@@ -127,6 +127,7 @@ class OutputScaler(Scaler):
         super().__init__(scaling, model)
         self.shape = (-1, *[1] * (-1 - channel_axis(self.layer)))
         self.slopes: Slopes | None = None if scaling.gain else SQUARED
+        self.balances = True
         self.gain, self._earlier = scaling.gain or 1.0, dict[str, Any]()
 
     def attach(self, module: nn.Module) -> None:
@@ -148,7 +149,7 @@ class OutputScaler(Scaler):
         if self._is_identity:
             return scaled
         raw = scaled * self._spreads.view(self.shape) + self._means.view(self.shape)
-        if not raw.requires_grad:
+        if not (raw.requires_grad and self.balances):
             return raw
         is_training = module.training or isinstance(module, Units)  # aligning keeps modules with buffers in eval mode
         if is_compiling:  # where no hook can be registered

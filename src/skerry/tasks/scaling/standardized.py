@@ -37,6 +37,7 @@ class Clamp(nn.Module):
     """The limits are no part of the model's file, so a later run may widen them and keep its weights."""
 
     limits: Tensor
+    targets: Ranges = ()  # from `clamped`, which only set the scales of new outputs
 
     def __init__(self, ranges: Ranges, axis: int) -> None:
         super().__init__()
@@ -91,7 +92,7 @@ class Standardized(nn.Module):
         return self.targets(outputs) if isinstance(outputs, Tensor) else (self.targets(outputs[0]), *outputs[1:])
 
 
-def clamped(model: nn.Module, features: Ranges, axis: int = -1) -> nn.Module:
+def clamped(model: nn.Module, features: Ranges, axis: int = -1, targets: Ranges | None = None) -> nn.Module:
     """The same model with the same state dict, which clamps its first input as `Standardized` does.
 
     It is for a model that goes on from a parent, whose file would not fit a wrapper.
@@ -99,6 +100,7 @@ def clamped(model: nn.Module, features: Ranges, axis: int = -1) -> nn.Module:
     if _CLAMP not in vars(model):  # or else these ranges replace the earlier ones
         model.register_forward_pre_hook(clamp_first_input, prepend=True)
     vars(model)[_CLAMP] = Clamp(features, axis)  # as a submodule, it would be a Sequential's last layer
+    vars(model)[_CLAMP].targets = () if targets is None else _checked(targets, -1)
     return model
 
 

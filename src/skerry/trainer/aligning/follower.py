@@ -10,21 +10,23 @@ from msgspec.structs import replace
 from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import AlignSchedule
-from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.whole.task_source import task_fit
 from skerry.linux import release_freed_memory, uncontended_s
-from skerry.merge.align.trainer_port import Again, Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
+from skerry.merge.align.contradiction import Finding, Fit
+from skerry.merge.align.dialogue import Again, Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
+from skerry.passes.sketched.aligner import Aligner
+from skerry.passes.sketched.feeder import Feeder
+from skerry.passes.source.task_gradients import TaskGradients
+from skerry.passes.whole.task_source import task_fit
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
+from skerry.trainer.aligning.current import is_due, keep_current
 from skerry.trainer.aligning.judging import judge
 from skerry.trainer.aligning.unmoved import unmoved_in
 from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.stored_record import read_record, write_record
 from skerry.trainer.trainee import Trainee
-from skerry.whole.contradiction import Finding, Fit
 
 
 class Follower:
@@ -43,6 +45,7 @@ class Follower:
         self._bundle, self._trainee, self._exchange, self._report = bundle, trainee, exchange, report
         self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
+        self._feeder: Feeder | None = None
         self._visitor: Visitor | None = None
         self._fit: Fit | None = None
         self._record = read_record(bundle)
@@ -54,7 +57,7 @@ class Follower:
         return self._schedule is not None
 
     def follow(self, gradients: TaskGradients | None) -> None:
-        offer, self._visitor = Offer(), None
+        offer, self._visitor, self._feeder = Offer(), None, None
         gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
         while (schedule := self._schedule) and (order := self._exchange(offer)):
             offer = self._obey(order, offer, schedule, gradients)
@@ -64,7 +67,7 @@ class Follower:
                 self._rest()
 
     def finish(self) -> None:
-        self._aligner = self._visitor = self._schedule = None
+        self._aligner = self._feeder = self._visitor = self._schedule = None
 
     def _rest(self) -> None:
         if self._aligner:
@@ -102,6 +105,10 @@ class Follower:
                 trainee.mixer.pass_suspicion = aligner.suspicion or self._record.suspicion
                 aligner.finding, aligner.present = order.finding, order.present
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
+                if order.wanted and gradients and is_due(order.passes, schedule.sums.site_passes):
+                    name = f"{offer.tag}-{order.lineage.hex()}"
+                    with aligner.showing() as moved, trainee.model.register_forward_hook(_Hook(self._report)):
+                        keep_current(self._bundle, trainee, gradients, name, order.passes, moved)
             case Again():
                 offer = Offer(offer.tag, offer.passes, offer.lineage)
             case End():
@@ -110,7 +117,8 @@ class Follower:
                     offer, addends=None, report=handover.report, handover=(handover.correction, handover.state)
                 )
         if order.wanted and gradients and not aligner.done:
-            gradients.add_to(aligner, _timer(schedule.gradient_s))
+            self._feeder = self._feeder or Feeder(gradients)
+            self._feeder.add_to(aligner, _timer(schedule.gradient_s))
             offer.addends = aligner.addends(gradients.withheld_loss)
             offer.has_failed = not offer.addends
             if not isinstance(order, Again):

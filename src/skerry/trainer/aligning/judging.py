@@ -7,8 +7,8 @@ from torch import nn
 
 from skerry.fleet.bundle import Bundle
 from skerry.formats.withheld import LACKS, Withheld
-from skerry.learning.align.judging import Judging
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.judge.judging import Judging
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tensors.state import State
 from skerry.trainer.evidence import keep_evidence
 from skerry.trainer.scoring import parents_state, scores_parent, site_info

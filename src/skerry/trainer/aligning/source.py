@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from skerry.fleet.bundle import Bundle
-from skerry.learning.align.task_gradients import TaskGradients
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.trainer.intake import Intake
 from skerry.trainer.loss_check import LossCheck
 from skerry.trainer.optimizers import OptimizerWatch

@@ -1,25 +1,28 @@
 """A trainer's part in whole passes: it does the errands of its daemon's desk, at weights that the desk gives it."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
+from blake3 import blake3
 
 from skerry.fleet.bundle import Bundle
-from skerry.learning.align.shared import teachers_of
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.resting import RestingInPasses
-from skerry.learning.whole.member import Member
-from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.task_source import TaskSource
-from skerry.merge.align.trainer_port import Correct, Errand, Load, Offer, Pass, Read
+from skerry.learning.structure import teachers_of
+from skerry.merge.align.dialogue import Correct, Errand, Load, Offer, Pass, Read
+from skerry.merge.align.whole.parts import joined, parts_of
+from skerry.passes.source.task_gradients import TaskGradients
+from skerry.passes.whole.member import Member
+from skerry.passes.whole.replica import Replica
+from skerry.passes.whole.task_source import TaskSource
 from skerry.tasks.model import load_state
 from skerry.tasks.projection import bounded_in_raw_units
 from skerry.tensors import correction
 from skerry.tensors.state import State
+from skerry.trainer.aligning.current import is_due, keep_current
 from skerry.trainer.aligning.unmoved import unmoved_in
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.trainee import Trainee
-from skerry.whole.parts import joined, parts_of
 
 Timer = Callable[[float], Callable[[], bool]]
 
@@ -41,6 +44,8 @@ class Visitor:
         task = gradients.task if gradients else site_task(bundle)
         self._replica = Replica(model, settings, teachers, resting, task.contract)
         self._member: Member | None = None
+        self._keep_current = partial(keep_current, bundle, trainee, gradients) if gradients else None
+        self._cells, self._passes, self._digests = len(plan.cells), 0, dict[int, bytes]()
         if gradients:
             source = TaskSource(gradients, model, bundle.index, training.metric)
             self._member = Member(
@@ -58,8 +63,10 @@ class Visitor:
             case Load(weights):
                 replica.put((replica.blocks[n], np.frombuffer(each, np.float32)) for n, each in weights.items())
                 self._loaded = loaded | weights.keys()
+                self._digests |= {n: blake3(each).digest() for n, each in weights.items()}
             case Pass(steering, within_s, size, present) if member and is_loaded:
                 replica.load()
+                self._passes = steering.visits - 1
                 if messages := (member.send(steering, self._plan.rows, timer(within_s), size, present)):
                     self._is_at_last_pass, parts = True, parts_of(replica.blocks, self._plan.settings)
                     return Offer(addends=[joined(messages[block.number] for block in each.blocks) for each in parts])
@@ -74,6 +81,10 @@ class Visitor:
 
     def _score(self, member: Member, has_time: Callable[[], bool]) -> None:
         member.score_view(has_time)
+        if self._keep_current and self._passes > 0 and is_due(self._passes // self._cells, self._plan.laps):
+            name = blake3(b"".join(self._digests[n] for n in sorted(self._digests))).hexdigest(8)
+            self._replica.load()  # which undoes whatever the site's rows have written into buffers
+            self._keep_current(name, self._passes, self._replica.moved())
         if member.wants_average:
             self._replica.load((block, block.base) for block in self._replica.blocks)
             member.score_average()

@@ -1,4 +1,0 @@
-"""Whole passes in the learning simulator, on the real bytes of `learning.whole`.
-
-`passes` takes them in order, `ledger` charges each site, and each `worker` process has some members and some owners.
-"""

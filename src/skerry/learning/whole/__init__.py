@@ -1,1 +1,0 @@
-"""What joins the arithmetic of `skerry.whole` to a member's model and rows."""

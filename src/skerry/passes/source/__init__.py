@@ -1,0 +1,1 @@
+"""What passes of both kinds take their gradients from. Begin with `task_gradients`."""

@@ -1,0 +1,1 @@
+"""What joins the arithmetic of `skerry.merge.align.whole` to a `member`'s model and rows."""
