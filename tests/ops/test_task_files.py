@@ -7,6 +7,13 @@ import sys
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.serialization import (
+    BestAvailableEncryption,
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
 
 from skerry.errors import BadInput
 from skerry.trainer.initial import site_task
@@ -130,3 +137,69 @@ def test_an_archive_that_cannot_be_searched_travels_only_by_its_name(project):
     assert "cannot be searched" in project.provision(status=2)
     project.set(files=["tables.7z"])
     project.provision()
+
+
+@pytest.mark.parametrize("form", ["copy", "key alone", "DER", "in JSON", "with a password"])
+def test_no_machines_key_reaches_another(project, form):
+    project.add("run", 'files = ["*.pem"]')
+    (project.folder / "database.pem").write_text("-----BEGIN CERTIFICATE-----")
+    project.provision()
+    key = load_pem_private_key(pem := (project.observer / "identity/key.pem").read_bytes(), None)
+    forms = {
+        "copy": pem,
+        "key alone": key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()),
+        "DER": key.private_bytes(Encoding.DER, PrivateFormat.PKCS8, NoEncryption()),
+        "in JSON": json.dumps(pem.decode()).encode(),
+        "with a password": key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, BestAvailableEncryption(b"x")),
+    }
+    (project.folder / "spare.pem").write_bytes(forms[form])
+    assert "spare.pem" in project.provision(status=2)
+    assert not list(project.out.rglob("spare.pem"))
+    project.set(files=["spare.pem"])
+    project.provision(status=0 if form == "with a password" else 2)
+
+
+def test_files_go_with_a_task_that_is_an_installed_module(project, tmp_path, monkeypatch):
+    (tmp_path / "library").mkdir()
+    shutil.move(project.folder / "task.py", tmp_path / "library/installed_turbines.py")
+    monkeypatch.syspath_prepend(tmp_path / "library")
+    project.set(task="installed_turbines")
+    project.add("run", 'files = ["loop.py"]')
+    (project.folder / "loop.py").write_text("RATE = 1")
+    project.provision()
+    (project.folder / "loop.py").write_text("RATE = 2")
+    assert "The task has changed" in project.provision()
+    assert (project.site("north") / "task/loop.py").read_text() == "RATE = 2"
+    assert project.bundle("north").settings.installed_task
+
+
+@pytest.mark.parametrize(
+    ("code", "file"),
+    [
+        ("try:\n    from . import sizes_a\nexcept ImportError:\n    import sizes_a", "sizes_a.py"),
+        ("try:\n    from .sizes_b import *\nexcept ImportError:\n    from sizes_b import *", "sizes_b.py"),
+        ("import importlib\nimportlib.import_module('sizes_c')", "sizes_c.py"),
+        ("import os, sys\nsys.path.append(os.path.dirname(__file__) + '/lib')\nimport sizes_d", "lib/sizes_d.py"),
+        ("rows_of = site_data\ndef site_data(site):\n    return __import__('sizes_e') and rows_of(site)", "sizes_e.py"),
+    ],
+    ids=["relative", "relative names", "importlib", "sys.path", "in site_data"],
+)
+def test_a_module_travels_however_the_task_loads_it(project, monkeypatch, code, file):
+    for name in (file, "only_at_a_site.py", "unused.py", "env/installed_here.py"):
+        (project.folder / name).parent.mkdir(exist_ok=True)
+        (project.folder / name).write_text("def later():\n    import only_at_a_site\n")
+    monkeypatch.syspath_prepend(project.folder / "env")
+    (task := project.folder / "task.py").write_text(f"{task.read_text()}\nimport installed_here\n{code}\n")
+    project.provision()
+    del sys.modules["installed_here"], sys.modules[Path(file).stem]
+    assert project.bundle("north").settings.task_files.keys() == {"task.py", file, "only_at_a_site.py"}
+
+
+@pytest.mark.parametrize("name", ["task.py", "at_once.py", "at_a_site.py"])
+def test_a_syntax_error_gets_one_line(project, name):
+    (task := project.folder / "task.py").write_text(f"{task.read_text()}\ndef later():\n    import at_a_site\n")
+    task.write_text(task.read_text() + "import at_once\n" * (name == "at_once.py"))
+    with (project.folder / name).open("a") as file:
+        file.write("def oops(:\n")
+    (line,) = project.provision(status=2).splitlines()
+    assert f"{name}, line" in line and not project.out.exists()

@@ -13,7 +13,9 @@ MOST_UNPACKED_BYTES, MOST_DEPTH = 400_000_000, 8
 _KEYS = (
     re.compile(rb'"secret":\s*"[\w+/]{43}="\s*,\s*"(?:generations|version)"|"knock_key":\s*"[\w+/]{43}="'),
     re.compile(rb"-----BEGIN NEBULA [A-Z0-9 ]*PRIVATE KEY-----"),
+    re.compile(rb"MC4CAQAwBQYDK2VwBCIEI|0\.\x02\x01\x000\x05\x06\x03\+ep\x04\"\x04 "),  # a machine's, as PEM or DER
 )
+_OTHER_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----")  # which may be a machine's in another form
 _PACKED = {
     b"\x1f\x8b\x08": ".gz",
     b"BZh": ".bz2",
@@ -25,13 +27,13 @@ _CLOSED = b"7z\xbc\xaf\x27\x1c", b"Rar!\x1a\x07", b"PACK\0\0\0", b"# v2 git bund
 
 
 def holds_keys(content: bytes) -> bool | None:
-    """None for an archive that could not be searched to its end."""
+    """None for a private key of another kind, and for an archive that could not be searched to its end."""
     waiting, left_bytes, is_whole = [(content, 0)], MOST_UNPACKED_BYTES, True
     while waiting:
         content, depth = waiting.pop()
         if any(key.search(content) for key in _KEYS):
             return True
-        is_whole &= not content.startswith(_CLOSED)
+        is_whole &= not (content.startswith(_CLOSED) or _OTHER_KEY.search(content))
         try:
             for member in _members(content):
                 if left_bytes <= 0 or depth == MOST_DEPTH:

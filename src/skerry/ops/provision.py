@@ -59,7 +59,8 @@ from skerry.ops.run_records import (
     open_authority,
     record_run,
 )
-from skerry.ops.task_files import collect_task_files
+from skerry.ops.task_files import collect_task_files, task_folder
+from skerry.ops.task_modules import TaskModules
 from skerry.storage.files import write_atomically
 from skerry.tensors.files import read_manifest
 
@@ -90,25 +91,36 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     if last and last.inputs and last.inputs.salvages:
         log.warning("This run is a salvage, so it keeps its settings, task and data. Addresses and keys can change.")
         return last
-    task, paths = collect_task_files(fleet)
-    files = {str(path): content for path, content in paths.items()}
-    if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
-        return dataclasses.replace(
-            last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan, last.plan.sites)
-        )
-    record = pinned_with_admissions(fleet, observer_folder(out), files)
-    inputs = msgspec.structs.replace(
-        _inputs(fleet, task, files), installed_task="" if files else installed_digest(task)
-    )
-    if record.plan.version > 1:
-        from skerry.ops.feature_columns import columns_for_bundles  # imports torch
+    from skerry.ops.feature_columns import columns_for_bundles  # imports torch
+    from skerry.tasks.loading import load_task
 
-        columns = columns_for_bundles(fleet)
-        if columns == [] and record.inputs and record.inputs.columns:
-            log.warning("The bundles keep the columns that this run was provisioned with.")
-            columns = record.inputs.columns
-        inputs = msgspec.structs.replace(inputs, columns=columns)
+    modules = TaskModules(Path(fleet.run.task))
+    load_task(fleet.run.task, check_names=False)
+    if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
+        inputs = as_salvage(_with_task(fleet, modules, None), fleet, stuck.plan, last.plan.sites)
+        return dataclasses.replace(last, inputs=inputs)
+    record = pinned_with_admissions(fleet, observer_folder(out), _with_task(fleet, modules, None).task_files)
+    columns = columns_for_bundles(fleet) if record.plan.version > 1 else None
+    if columns == [] and record.inputs and record.inputs.columns:
+        log.warning("The bundles keep the columns that this run was provisioned with.")
+        columns = record.inputs.columns
+    inputs = msgspec.structs.replace(_with_task(fleet, modules, record.inputs), columns=columns)
+    if outside := list_names(sorted(map(str, modules.outside))):
+        log.warning("The task imports %s from outside its folder. No bundle has that, so each site must.", outside)
     return dataclasses.replace(record, inputs=inputs)
+
+
+def _with_task(fleet: Fleet, modules: TaskModules, before: Inputs | None) -> Inputs:
+    """Comes after the task has run here. Less of it runs after the start, so what it loaded `before` stays."""
+    if not fleet.run.task.endswith(".py"):
+        inputs = _inputs(fleet, *collect_task_files(fleet, ()))
+        return msgspec.structs.replace(inputs, installed_task=installed_digest(fleet.run.task))
+    folder = task_folder(fleet)
+    loaded = modules.loaded() | {
+        folder / name for name in (before.loaded if before else ()) if (folder / name).exists()
+    }
+    unnamed = sorted(str(file.relative_to(folder)) for file in loaded - modules.imported(()))
+    return msgspec.structs.replace(_inputs(fleet, *collect_task_files(fleet, modules.imported(loaded))), loaded=unnamed)
 
 
 def unrecorded_salvage(fleet: Fleet, out: Path, name: str) -> Record | None:

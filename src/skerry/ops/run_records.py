@@ -40,6 +40,7 @@ class Inputs(Struct, frozen=True):
     target_range: TargetRange = None
     revision: int = 0  # these two are as in a bundle's `Settings`
     installed_task: str = ""
+    loaded: list[str] = []  # those of `task_files` that the task has loaded without an import statement
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,6 @@
 import glob
 import logging
 from collections.abc import Iterable
-from modulefinder import Module, ModuleFinder
 from pathlib import Path
 
 from skerry.errors import BadInput
@@ -20,32 +19,34 @@ log = logging.getLogger(__name__)
 LARGEST_TASK_BYTES = 20_000_000
 
 
-def collect_task_files(fleet: Fleet) -> tuple[str, dict[Path, bytes]]:
+def collect_task_files(fleet: Fleet, modules: Iterable[Path]) -> tuple[str, dict[str, bytes]]:
     """The task as a bundle names it, and its files by their paths from the task's folder."""
-    if not fleet.run.task.endswith(".py"):
-        return fleet.run.task, {}
-    task = Path(fleet.run.task)
-    files = {*_imported(task), task, *_listed(fleet, task.parent)}
+    folder = task_folder(fleet)
+    files = {*modules, *_listed(fleet, folder)}
     size_bytes = sum(file.stat().st_size for file in files)
     if size_bytes > LARGEST_TASK_BYTES:
         raise BadInput(
             f"{fleet.path}: run.files: the task comes to {format_bytes(size_bytes)}, and a bundle takes at most "
             f"{format_bytes(LARGEST_TASK_BYTES)}; name each site's data in sites.csv instead"
         )
-    contents = {file.relative_to(task.parent): file.read_bytes() for file in sorted(files)}
+    contents = {file.relative_to(folder): file.read_bytes() for file in sorted(files)}
     contents |= {name: with_unix_line_ends(text) for name, text in contents.items() if name.suffix == ".py"}
     named = {Path(pattern) for pattern in fleet.run.files if not glob.has_magic(pattern)}
     for name, content in contents.items():
         if found := holds_keys(content):
-            raise BadInput(
-                f"{task.parent / name} holds a fleet's keys, and would go to every site. Move those elsewhere"
-            )
+            raise BadInput(f"{folder / name} holds a fleet's keys, and would go to every site. Move those elsewhere")
         if found is None and name not in named:
             raise BadInput(
-                f"{fleet.path}: run.files: {name} would go to every site, and is an archive that cannot be searched "
-                "for the fleet's keys. Move it elsewhere, or list it by its full name"
+                f"{fleet.path}: run.files: {name} would go to every site, and holds a private key or is an archive "
+                "that cannot be searched for one. Move it elsewhere, or list it by its full name"
             )
-    return f"{TASK_DIR}/{task.name}", contents
+    task = f"{TASK_DIR}/{Path(fleet.run.task).name}" if fleet.run.task.endswith(".py") else fleet.run.task
+    return task, {str(name): content for name, content in contents.items()}
+
+
+def task_folder(fleet: Fleet) -> Path:
+    """What `run.files` counts from. For an installed module, that is the fleet file's folder."""
+    return (Path(fleet.run.task) if fleet.run.task.endswith(".py") else fleet.path).absolute().parent
 
 
 def _private_folder(file: Path, top: Path) -> Path | None:
@@ -53,25 +54,6 @@ def _private_folder(file: Path, top: Path) -> Path | None:
     markers = (AUTHORITY_FILE, f"{IDENTITY_DIR}/{KEY_FILE}", f"{IDENTITY_DIR}/{CONFIG_FILE}")
     folders = (folder for folder in file.resolve().parents if not top.resolve().is_relative_to(folder))
     return next((each for each in folders if each.name == ".git" or any((each / m).exists() for m in markers)), None)
-
-
-class _Finder(ModuleFinder):
-    """Also follows imports into folders without an `__init__.py`, on which the standard one crashes."""
-
-    def import_module(self, partname: str, fqname: str, parent: Module) -> Module | None:
-        folder = Path(self.path[0], *fqname.split("."))
-        if not folder.is_dir() or (folder / "__init__.py").exists() or folder.with_suffix(".py").exists():
-            return super().import_module(partname, fqname, parent)
-        package = self.add_module(fqname)
-        vars(package)["__path__"] = [str(folder)]
-        return package
-
-
-def _imported(task: Path) -> Iterable[Path]:
-    finder = _Finder(path=[str(task.parent)])
-    finder.run_script(str(task))
-    files = (getattr(module, "__file__", None) for module in finder.modules.values())
-    return [Path(file) for file in files if file and Path(file).is_relative_to(task.parent)]
 
 
 def _listed(fleet: Fleet, folder: Path) -> Iterable[Path]:
