@@ -87,6 +87,11 @@ class Office:
             self.trainer._trainer.close()
             await until(lambda: not (self._thread.is_alive() or self.trainer.attached))
 
+    @property
+    def is_reading(self):
+        """A desk answers with its last reading meanwhile, so a visit that did not wait would steer by either."""
+        return self.desk._is_reading_old and self.desk.reading() is not None
+
     async def corrected(self, states):
         """Its model, as it would be shipped."""
         chunks = await self.desk.correction(states)
@@ -119,6 +124,7 @@ class Course:
             self.states[part] = await owner.step(
                 part, self.states[part], await owner.total(part, gradients, self.steering)
             )
+        await until(lambda: not any(office.is_reading for office in offices))
         self._done += 1
         return sent
 

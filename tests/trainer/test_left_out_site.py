@@ -29,7 +29,6 @@ def after_passes(tmp_path, flipped, **plan):
             course = Course(len(offices[0].sizes), 150)
             for _ in range(150):
                 await course.visit(*offices)
-                await until(lambda: not any(each.desk._is_reading_old for each in offices))
             model = await offices[0].corrected(course.states)
             await until(lambda: flipped is None or offices[flipped].trainer.status.suspicion)
             await until(lambda: flipped is None or offices[flipped].trainer.status.is_barred)
