@@ -29,16 +29,17 @@ def accuracy(model):
 
 
 @in_loop
-async def test_two_sites_learn_and_the_steering_shows_it(bundles):
+async def test_two_sites_learn_and_the_steering_shows_it(tmp_path):
+    bundles = write_sites(tmp_path, TASK.with_name("large_task.py"))
     async with Office(bundles[2]) as one, Office(bundles[3]) as other:
         assert one.sizes == other.sizes and len(one.sizes) > 2 and accuracy(one.model) < 0.5
         course = await Course.of(40, one, other)
         assert one.desk.lineages() == other.desk.lineages()
-        assert accuracy(await one.corrected(course.states)) > 0.85
+        assert accuracy(await one.corrected(course.states)) > 0.92
         told = one.desk.told(course.steering)
-        assert told.loss < told.average_loss / 2
+        assert told.loss < told.average_loss / 4
         viewed = [await other.desk.state_of_view(part) for part in range(len(one.sizes))]
-        assert accuracy(await other.corrected(viewed)) > 0.85
+        assert accuracy(await other.corrected(viewed)) > 0.92
 
 
 @pytest.mark.parametrize("missed", [1, CHANGES_KEPT, CHANGES_KEPT + 1])

@@ -77,7 +77,7 @@ def site_data(site):
 
 
 def own_loop(bundle, *, adds_up=1, gives_loss=False):
-    model, data = task.build_model(), TensorDataset(*task.rows(0, 600))
+    model, data = task.build_model(), TensorDataset(*task.rows(0, 8000))
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
     with skerry.join(bundle, model, optimizer, rows=len(data), loss=task.loss if gives_loss else None) as run:
         for number, batch in enumerate(run.batches(DataLoader(data, 32, shuffle=True)), 1):
@@ -95,9 +95,9 @@ def own_loop(bundle, *, adds_up=1, gives_loss=False):
 async def test_a_loop_of_the_users_own_takes_the_passes(tmp_path, habits):
     async with Office(write_sites(tmp_path, TASK)[0], lambda bundle: own_loop(bundle, **habits)) as office:
         course = await Course.of(40, office)
-        assert accuracy(await office.corrected(course.states)) > 0.85
+        assert accuracy(await office.corrected(course.states)) > 0.9
         told = office.desk.told(course.steering)
-        assert told.loss < told.average_loss / 2
+        assert told.loss < told.average_loss / 4
 
 
 @pytest.mark.parametrize("device", ["cpu", "cuda"])
