@@ -53,6 +53,7 @@ class Site:
         task.names += filter(None, [self._names])
         keeping = Keeping(path := self.folder / f"{self.months}.pt", earlier)
         gradients = TaskGradients(task, nn.Linear(4, 3), task.site_data(SITE), SITE, keeping=keeping)
+        gradients.problem = gradients.keep_rows() or gradients.problem
         if path.exists():
             os.utime(path, (self.months, self.months))
         return gradients

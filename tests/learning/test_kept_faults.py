@@ -81,6 +81,7 @@ def trained(model, rows, keeping, steps=STEPS, **contract):
     module.CONTRACT = skerry.Contract(skerry.Flags() if rows[1].is_floating_point() else skerry.Classes(), **contract)
     task, model = Task("task", module), copy.deepcopy(model).train()
     gradients = TaskGradients(task, model, task.site_data(SITE), SITE, keeping=keeping)
+    gradients.keep_rows()
     recipe = Recipe(model, None, loss=task.meaning.loss, pretrained=True)
     for step, batch in zip(range(steps), shuffled(gradients.training_rows, 32, [0]), strict=False):
         recipe.step(batch, step / steps)

@@ -18,7 +18,8 @@ from skerry.data import agreement
 from skerry.data.batches import take
 from skerry.fleet.bundle import Bundle
 from skerry.trainer.initial import site_info, site_task
-from skerry.trainer.scoring import keeping_of, withholding_of
+from skerry.trainer.kept_files import keeping_of
+from skerry.trainer.scoring import withholding_of
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry
 from tests.rehearsal.rehearsals import SKERRY
@@ -108,7 +109,7 @@ class Month:
             return own
         bundle = Bundle.open(self.out / "sites" / site)
         data = (task := site_task(bundle)).site_data(site_info(bundle))
-        data, joined, _ = keeping_of(bundle).added_to(data, withholding_of(bundle).cut(data), task)
+        data, joined, *_ = keeping_of(bundle).added_to(data, withholding_of(bundle).cut(data), task)
         agreement.forget()
         features, labels = take(data, torch.from_numpy(joined.judging))
         earlier = self.parent.withheld(site)[0]

@@ -20,7 +20,8 @@ def keep_last_months_rows(folder, sites):
     for site in (SiteInfo(index, sites, f"site-{index}", "", 0) for index in range(sites)):
         model, data = (task := load_task(path)).build_model(), task.site_data(site)
         task.objective(model, data)
-        assert not TaskGradients(task, model, data, site, keeping=Keeping(folder / site.name / "kept/last.pt")).problem
+        gradients = TaskGradients(task, model, data, site, keeping=Keeping(folder / site.name / "kept/last.pt"))
+        assert not (gradients.problem or gradients.keep_rows())
 
 
 @pytest.mark.parametrize("trainer", ["task", "loop"])

@@ -4,6 +4,7 @@ import bisect
 import math
 import os
 import weakref
+import zlib
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import UTC, date
@@ -65,14 +66,17 @@ class FileRows(Table):
         return int(self._ends[-1])
 
     def take(self, indexes: Tensor) -> tuple[Any, ...]:
-        size = self._record.itemsize
-        firsts = [self._first_reading(row) for row in self._in_copy(indexes.numpy())]
-        read = b"".join([os.pread(self._descriptor, size * self._readings_a_row, first * size) for first in firsts])
-        records = np.frombuffer(read, self._record).reshape(-1, self._readings_a_row)
+        records = self._records(indexes)
         parts = [records["features"] if self.summary.window else records["features"][:, 0]]
         if "label" in self._fields:
             parts.append(records["label"][:, -1])
         return tuple(torch.from_numpy(part.copy()) for part in parts)
+
+    def moments(self, indexes: Tensor) -> Tensor:
+        """For rows with times: a checksum of each one's group, and its time. Both outlast a change of the files."""
+        records, names = self._records(indexes)[:, -1], self.summary.groups
+        groups = [zlib.crc32(names[int(each)].encode()) for each in records["group"]] if names else [0] * len(records)
+        return torch.from_numpy(np.stack([groups, records["time"]], 1, dtype=np.float64))
 
     def label_counts(self) -> Tensor | None:
         if self.summary.label_counts is None or len(self) == self.summary.rows:
@@ -152,6 +156,13 @@ class FileRows(Table):
         else:
             whole = self._readings(lasts[0], lasts[-1] - lasts[0] + 1)
             yield whole if len(whole) == len(lasts) else whole[lasts - lasts[0]]
+
+    def _records(self, indexes: Tensor) -> Records:
+        """Each row's readings."""
+        size = self._record.itemsize
+        firsts = [self._first_reading(row) for row in self._in_copy(indexes.numpy())]
+        read = b"".join([os.pread(self._descriptor, size * self._readings_a_row, first * size) for first in firsts])
+        return np.frombuffer(read, self._record).reshape(-1, self._readings_a_row)
 
     def _in_copy(self, indexes: np.ndarray) -> list[int]:
         rows: list[int] = (indexes + self._shifts[self._ends.searchsorted(indexes, "right")]).tolist()

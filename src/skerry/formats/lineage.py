@@ -39,6 +39,7 @@ class Form(Struct, frozen=True, omit_defaults=True):
     outputs: tuple[str, ...] = ()  # their names in the task's contract
     may_miss: float = MAY_MISS  # as in that contract
     keeps_rows: bool = False  # its sites kept some for the next run, as they do from 0.14.0 on
+    inherits_rows: bool = False  # and went on with those of the parent's run. Recorded from 0.15.0 on
     retired: tuple[int, ...] = ()  # the classes or flags that the contract allows the model to forget
     has_plain_parent: bool = False  # which does not record what it was taught, and so may know every class
 
@@ -60,6 +61,15 @@ class Ancestor(Struct, frozen=True, omit_defaults=True):
     excluded: tuple[str, ...] = ()  # of which nothing shows whether their gossip reached the others
     gap: str = ""  # why any other site may have shaped it too
     is_unsealed: bool = False
+    inherits_rows: bool = False  # as in its `Form`
+
+
+def runs_whose_rows_hold(chain: Iterable[Ancestor]) -> list[str]:
+    """Newest first, back to the last that dropped the rows before its own, or that did not record whether it had."""
+    runs = list[str]()
+    for each in chain:
+        runs = [each.run, *runs * each.inherits_rows]
+    return runs
 
 
 def shapers_in(chain: Iterable[Ancestor]) -> Iterator[tuple[Ancestor, frozenset[str]]]:

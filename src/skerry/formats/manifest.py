@@ -201,7 +201,8 @@ def ancestry(manifest: Manifest) -> tuple[Ancestor, ...]:
     joined, left, unsure = (tuple(sorted(each)) for each in (sites - before, before - sites, excluded))
     is_unsealed = manifest.stage == "current"
     gap = "an unsealed model does not list the sites of its passes" * is_unsealed
-    return *chain, Ancestor(manifest.run, manifest.model_digest, joined, left, unsure, gap, is_unsealed)
+    own = Ancestor(manifest.run, manifest.model_digest, joined, left, unsure, gap, is_unsealed)
+    return *chain, replace(own, inherits_rows=manifest.form.inherits_rows)
 
 
 def contribution_digest(pieces: Iterable[bytes]) -> bytes:

@@ -1,6 +1,6 @@
 """Real rows that a site keeps from one run for the next, so that a model does not forget what is absent this month.
 
-Each run writes one file at each site: a sample of every class, taken evenly from this month and from those before.
+Each run writes one file at each site that accepts its rows: a sample of every class, from this month and those before.
 A run with a parent adds the last file's rows to its own. They keep the use that they had, so a row that judged never
 trains. They never leave the site. See journal/kept-rows.md.
 """
@@ -8,8 +8,9 @@ trains. They never leave the site. See journal/kept-rows.md.
 import math
 import time
 import zipfile
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from pickle import UnpicklingError
 from typing import Any, NamedTuple
@@ -27,6 +28,7 @@ from skerry.data.joined import Columns, appended, columns_of, joined, some_of
 from skerry.data.nested import size_bytes
 from skerry.data.skipping import Guarded
 from skerry.formats.lineage import Names
+from skerry.learning.edited import are_edited, moments_of
 from skerry.storage.files import replacing
 from skerry.storage.patience import patiently
 from skerry.tasks.failures import describe_error
@@ -50,7 +52,8 @@ ROOM = {
 LEAST_DRAWS, MOST_DRAWS = 1 / 7, 1.0  # of kept rows for each of this month's, before scarce classes are topped up
 LIFT = 0.5  # on top of the share of a class that has no new rows, since rows that the model knows push it less
 NEW_SHARE, MOST_LIFT = 0.02, 8  # of a loop's draws for a new class, but at most so many times its own share
-FILES_KEPT, FORMAT = 3, 1
+FILES_KEPT, FORMAT = 3, 2
+CANNOT_KEEP = "it cannot keep rows from month to month: "
 DONORS = 8192  # of this month's rows, which may give old ones the readings of a new sensor
 READ_ROWS, READING_S = 256, 10.0  # at a time, and the time after which the rows that were read must do
 
@@ -62,7 +65,8 @@ class Kept(NamedTuple):
     groups: Tensor  # see `_Grouping`
     uses: Tensor
     ages: Tensor  # in runs
-    shares: Tensor  # of its group among the rows of its month
+    shares: Tensor  # of its month's rows, which the kept rows of its group stand for
+    moments: Tensor  # see `learning.edited`
 
     def some(self, places: Tensor) -> "Kept":
         return Kept(some_of(self.columns, places), *(each[places] for each in self[1:]))
@@ -75,6 +79,7 @@ class WithKept(NamedTuple):
     data: Data
     cut: Cut
     problem: str | None = None
+    store: Callable[[], str | None] | None = None  # writes this run's file, or returns why it cannot
 
 
 @dataclass(frozen=True)
@@ -85,10 +90,14 @@ class Keeping:
     earlier: Sequence[Path] = ()
     names: Names | None = None  # the plan's, since a loop reads its rows without the task
     lifts: bool = False  # new classes, as in a refresh
+    excluded_in: Collection[str] = ()  # the runs in which the site may have refused its rows
+    outdated: Path | None = None  # its last file, if it may use none
 
     def added_to(self, data: Data, cut: Cut, task: Task) -> WithKept:
-        """Also writes this run's file. Whatever goes wrong costs only the kept rows, and is returned as a problem."""
+        """Whatever goes wrong costs only the kept rows, and is returned as a problem."""
         found, problems = WithKept(data, cut), list[str]()
+        if self.outdated and task.contract.earlier_rows:
+            problems.append(f"it has no rows of the parent's run, and those in {self.outdated.name} may be out of date")
         if not (self.path or self.earlier):
             return found
         try:
@@ -104,9 +113,9 @@ class Keeping:
                     both = (torch.cat(pair) for pair in zip(old[1:], new[1:], strict=True))
                     new = Kept(appended(old.columns, new.columns), *both).thinned(row_bytes)
             if self.path:
-                self._write(self.path, new, task, source)
+                found = found._replace(store=partial(self._write, self.path, new, task, source))
         except Exception as error:
-            problems.append(f"it cannot keep rows from month to month: {describe_error(error)}")
+            problems.append(CANNOT_KEEP + describe_error(error))
         return found._replace(problem=next(iter(problems), None))
 
     def _read(self, new: Kept, task: Task, problems: list[str]) -> tuple[Kept | None, Path | None]:
@@ -117,7 +126,9 @@ class Keeping:
             except (zipfile.BadZipFile, UnpicklingError, RuntimeError):
                 problems.append(f"the rows that it kept in {path.name} are damaged")
                 continue
-            old, before = Kept(**stored["rows"]), msgspec.convert(stored["names"], Names)
+            old, before = _rows_in(stored, path.stem in self.excluded_in), msgspec.convert(stored["names"], Names)
+            if not len(old.uses):
+                continue
             if stored["predicts"] == task.kind and (columns := _fitted(old, before, new, self._names(task), task.kind)):
                 return old._replace(columns=columns, ages=old.ages + 1), path
             problems.append(
@@ -131,13 +142,17 @@ class Keeping:
         names = next(iter(task.names), self.names or Names(()))
         return replace(names, outputs=task.contract.names or names.outputs)
 
-    def _write(self, path: Path, kept: Kept, task: Task, source: Path | None) -> None:
-        names = msgspec.to_builtins(self._names(task))
-        with replacing(path, mode=0o600) as draft:
-            torch.save({"format": FORMAT, "predicts": task.kind, "names": names, "rows": kept._asdict()}, draft)
-        for each in newest_first(path.parent)[FILES_KEPT:]:
-            if each not in (path, source):
-                each.unlink()
+    def _write(self, path: Path, kept: Kept, task: Task, source: Path | None) -> str | None:
+        try:
+            names = msgspec.to_builtins(self._names(task))
+            with replacing(path, mode=0o600) as draft:
+                torch.save({"format": FORMAT, "predicts": task.kind, "names": names, "rows": kept._asdict()}, draft)
+            for each in newest_first(path.parent)[FILES_KEPT:]:
+                if each not in (path, source):
+                    each.unlink()
+        except Exception as error:
+            return CANNOT_KEEP + describe_error(error)
+        return None
 
 
 def newest_first(folder: Path) -> list[Path]:
@@ -149,6 +164,14 @@ def _load(path: Path) -> Any:
         if archive.testzip():
             raise zipfile.BadZipFile
     return torch.load(path, weights_only=True)
+
+
+def _rows_in(stored: Any, was_excluded: bool) -> Kept:
+    """Format 1 has no moments, and was written before the site had checked its newest rows."""
+    if stored["format"] > 1:
+        return Kept(**stored["rows"])
+    kept = Kept(**stored["rows"], moments=torch.full((len(stored["rows"]["ages"]), 2), math.nan, dtype=torch.float64))
+    return kept.some(kept.ages.nonzero()[:, 0]) if was_excluded else kept
 
 
 class _Grouping:
@@ -224,7 +247,9 @@ def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, T
     shares = groups[uses == TRAINS].bincount(minlength=int(groups.max()) + 1) / (uses == TRAINS).sum()
     chosen = _evenly(groups, uses, ages := torch.zeros_like(read), row_bytes)
     columns = columns_of(data, read[chosen])
-    kept = Kept(columns, groups[chosen], uses[chosen], ages[chosen], shares[groups[chosen]])
+    kept = Kept(
+        columns, groups[chosen], uses[chosen], ages[chosen], shares[groups[chosen]], moments_of(data, read[chosen])
+    )
     return kept, read[chosen], read, row_bytes
 
 
@@ -282,10 +307,20 @@ def _nearest(groups: Tensor, donors: Kept, parts: list[tuple[Tensor, Tensor]]) -
 
 
 def _that_are_gone(old: Kept, data: Data, read: Tensor, task: Task) -> Kept:
-    """Not those that are among this month's rows too, nor those of a retired class."""
-    reader, own = Reader(both := joined(data, old.columns, int(read[0]))), row_count(data)
-    is_here = np.isin(reader.keys(np.arange(own, row_count(both))), reader.keys(read.numpy()))
-    return old.some(torch.from_numpy(np.flatnonzero(~is_here & ~_are_of(old.groups, task.contract.retired, task))))
+    """Not those that are among this month's rows too, or that the user has edited, retired or put out of range.
+
+    What is left of a month stands for only so much of it.
+    """
+    reader = Reader(both := joined(data, old.columns, int(read[0])))
+    places = torch.arange(row_count(data), row_count(both))
+    keys, read_keys = reader.keys(places.numpy()), reader.keys(read.numpy())
+    unwanted = np.isin(keys, read_keys) | are_edited(old.moments, old.ages, keys, data, read, read_keys)
+    is_gone = torch.from_numpy(~(unwanted | _are_of(old.groups, task.contract.retired, task)))
+    if task.targets.has_limits and not isinstance(data, Guarded):  # which sees to that itself
+        is_gone &= ~task.targets.outside(take(both, places))
+    lines = old.groups * (1 + old.ages.max()) + old.ages
+    left = lines.bincount(is_gone.to(old.shares)) / lines.bincount()
+    return old._replace(shares=old.shares * left[lines]).some(is_gone.nonzero()[:, 0])
 
 
 def _are_of(groups: Tensor, outputs: Collection[int], task: Task) -> NDArray[np.bool_]:

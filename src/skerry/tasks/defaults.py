@@ -70,7 +70,8 @@ class Criterion:
         """The stated one, with the outputs and the missing label that such a loss implies."""
         contract, settings = self._stated, getattr(self._given, "keywords", None) or vars(self._given)
         if self._which in _OF_CLASSES and contract.missing is None and settings.get("ignore_index", IGNORED) != IGNORED:
-            contract = replace(contract, predicts=Classes(contract.names, missing=settings["ignore_index"]))
+            classes = Classes(contract.names, missing=settings["ignore_index"], retired=contract.retired)
+            contract = replace(contract, predicts=classes)
         if self._which in _OF_CLASSES and not contract.has_split:
             contract = replace(contract, split=likeliest_class)
         implied = _classes_last if self._which in _OF_CLASSES else _logits if self._which in _OF_CHANCES else None

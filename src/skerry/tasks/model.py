@@ -288,6 +288,7 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
         form = replace(form, predicts=task.kind or "open", outputs=task.contract.names, may_miss=task.contract.may_miss)
         has_plain_parent = bool(parent and not (parent.taught.rows or unlike))
         form = replace(form, keeps_rows=True, retired=task.contract.retired, has_plain_parent=has_plain_parent)
+        form = replace(form, inherits_rows=bool(parent) and task.contract.earlier_rows)
     load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 

@@ -1,9 +1,9 @@
 """What each batch passes on its way to the loop, and the check that the plan's scales suit the site's rows."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
-from typing import Any
+from typing import Any, NoReturn
 
 from torch import nn
 
@@ -12,6 +12,7 @@ from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.checks.readings import coarse_problem, range_problem, unplanned_problem
 from skerry.tasks.checks.units import loss_problem
 from skerry.tasks.conversion import scalers_of
@@ -20,6 +21,7 @@ from skerry.tasks.objective import Objective
 from skerry.tasks.ranges.measuring import Inputs, sampled
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import eagerly, random_state_kept
+from skerry.trainer.kept_files import kept_path
 from skerry.trainer.own_loop import OwnLoop
 from skerry.trainer.private_model import private_model
 from skerry.trainer.site_ranges import check_readings
@@ -38,6 +40,7 @@ class Intake:
         self._is_loop = self._is_first = True
         self._is_checked = bundle.plan.training.checks_readings_of(bundle.name)
         self._inputs, self._watched_rows, self._had_trained = Inputs(trainee.model), 0, False
+        self._has_kept = False
 
     @cached_property
     def _far(self) -> FarTargets:
@@ -63,6 +66,11 @@ class Intake:
                 with on_host(live):
                     if problem := loss_problem(model, task.meaning, sample[0]):
                         raise UnfitTraining(f"This loop gave skerry.join a loss, and {problem}.")
+
+    def keep_rows(self, gradients: TaskGradients) -> str | None:
+        """For later runs, once they have passed the first checks. Returns why it cannot."""
+        self._has_kept = True
+        return gradients.keep_rows()
 
     def recount(self, rows: int) -> None:
         """A task's site weighs as many rows as it can still read."""
@@ -93,7 +101,7 @@ class Intake:
         if self._watched_rows >= WATCHED_ROWS:
             problem = range_problem(met := self._inputs.met) or coarse_problem(self._trainee.model)
             if problem := problem or (None if self._had_trained else unplanned_problem(met)):
-                raise UnfitTraining(_LOOPS_INPUTS.format(problem))
+                self._refuse(UnfitTraining(_LOOPS_INPUTS.format(problem)))
 
     def _admitted(self, given: Any) -> Any:
         """A task's batch follows its rows' indexes, and its Dataset has left out the rows outside the range."""
@@ -112,7 +120,14 @@ class Intake:
     def _check_targets(self) -> None:
         self._trainee.left_out.far_rows = self._far.far_rows
         if self._far.are_many:
-            raise self._far.refusal(self._bundle.name)
+            self._refuse(self._far.refusal(self._bundle.name))
+
+    def _refuse(self, refusal: Exception) -> NoReturn:
+        """No later run may train on these rows either."""
+        if self._has_kept:
+            with suppress(OSError):
+                kept_path(self._bundle).unlink()
+        raise refusal
 
     def _check_readings(self, model: nn.Module, objective: Objective, sample: list[Any]) -> None:
         with on_host(self._trainee.model):

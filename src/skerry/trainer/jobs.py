@@ -31,9 +31,10 @@ from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.feed import task_batches
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
+from skerry.trainer.kept_files import keeping_of
 from skerry.trainer.personalising import personalise
 from skerry.trainer.reporter import printable
-from skerry.trainer.scoring import Spotcheck, keeping_of, score_final_model, site_info, withholding_of
+from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
 from skerry.trainer.trial_run import training_device
 
@@ -108,6 +109,7 @@ def train(bundle: Bundle, device: str) -> None:
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
         run.intake.take_task(far, objective, sample)
+        run.record_problem(run.intake.keep_rows(gradients))
         del sample
         watch = RowWatch(gradients.own_training_rows, rows)
         loader = partial(task_batches, data, watch, plan.training.batch_size, seed)

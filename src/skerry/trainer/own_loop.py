@@ -42,8 +42,9 @@ from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.initial import has_begun, site_task
+from skerry.trainer.kept_files import keeping_of
 from skerry.trainer.private_model import private_model
-from skerry.trainer.scoring import keeping_of, site_info, withholding_of
+from skerry.trainer.scoring import site_info, withholding_of
 from skerry.validation.labels import stated_labels
 from skerry.validation.split import NO_CUT, Cut
 

@@ -246,6 +246,7 @@ class Run(Recording):
             self.intake.take_loop(loop.gradients.training_rows)
         self._source.take_gradients(loop.gradients)
         self.record_problem(loop.warning or (loop.gradients.problem if loop.gradients else None))
+        self.record_problem(self.intake.keep_rows(loop.gradients) if loop.gradients else None)
         self._source.check_loss(self.record_problem)
         if not self._has_begun:
             self._weigh(loop.rows)

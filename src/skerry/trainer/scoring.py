@@ -18,10 +18,9 @@ from skerry.data.devices import tolerated
 from skerry.data.sifting import Drawn, unusable
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.fleet.state_owner import EARLIER_DIR, KEPT_DIR, ROWS_FILE, STATE_DIR
+from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
 from skerry.formats.score import BREACH, UNCOUNTED, Metric
-from skerry.learning.kept import Keeping, newest_first
 from skerry.merge.align.contradiction import FEWEST_MEMBERS
 from skerry.passes.judge.judging import Judging
 from skerry.passes.source.task_gradients import TaskGradients
@@ -40,6 +39,7 @@ from skerry.tensors.state import State
 from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.initial import site_info as site_info
+from skerry.trainer.kept_files import keeping_of
 from skerry.trainer.stored_record import read_record
 from skerry.trainer.traits import traits_of
 from skerry.validation.split import Withholding
@@ -81,22 +81,6 @@ def withholding_of(bundle: Bundle) -> Withholding:
         checks_copies=True,
         salvages=salvages,
     )
-
-
-def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
-    """A run takes the rows that the site kept in the run that made its parent, or else the last that it kept."""
-    folder, earlier = bundle.path / KEPT_DIR, list[Path]()
-    path = folder / f"{bundle.plan.name}.pt"
-    if parent := bundle.settings.parent:
-        # In a rehearsal the parent lies in some site's bundle of the last run, beside this site's.
-        beside = Path(parent.path).parent.parent / bundle.name / KEPT_DIR
-        with suppress(OSError):
-            earlier += newest_first(folder)
-            earlier += newest_first(beside) if not earlier or earlier == [path] else []
-    earlier = [each for each in earlier if each != path and each.stem != bundle.settings.salvages]
-    earlier.sort(key=lambda each: each.stem != bundle.plan.parent)
-    names = form.names if (form := bundle.plan.layout.form) else None
-    return Keeping(path if writes else None, earlier, names, bundle.plan.training.is_skipped)
 
 
 def parents_state(bundle: Bundle) -> dict[str, State]:

@@ -16,7 +16,6 @@ from skerry.formats.manifest import Record
 from skerry.lab.simulate.trial import Setup
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.gradient_mean import GradientMean
-from skerry.learning.kept import WithKept
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.recipe import Recipe
 from skerry.learning.resting import Unmoved
@@ -25,7 +24,7 @@ from skerry.tasks.loading import SiteInfo
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
 from skerry.validation.labels import stated_labels
-from skerry.validation.split import NO_CUT
+from skerry.validation.split import NO_CUT, Cut
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
@@ -38,11 +37,14 @@ def classes_of(data: Data, objective: Objective) -> bytes:
     )
 
 
-def with_kept(setup: Setup, site: SiteInfo, data: Data) -> WithKept:
+def with_kept(setup: Setup, site: SiteInfo, data: Data) -> tuple[Data, Cut]:
     """Also keeps rows for the next month."""
     labels = partial(stated_labels, data, setup.task.objective(setup.initial, data))
     cut = NO_CUT if setup.trial.own_loop else setup.withholding(site).cut(data, labels)
-    return setup.keeping(site, writes=True).added_to(data, cut, setup.task)
+    data, cut, _, store = setup.keeping(site, writes=True).added_to(data, cut, setup.task)
+    if store:
+        store()
+    return data, cut
 
 
 class Site:
@@ -55,7 +57,7 @@ class Site:
         self.takes_part = setup.training.hides(self.rows) and not self.refusal
         self.away = not self.takes_part
         self.objective = setup.task.objective(setup.initial, data)
-        data, cut, _ = with_kept(setup, self.info, data)
+        data, cut = with_kept(setup, self.info, data)
         self.data, self._counted = (cut.with_lifted() if trial.own_loop else cut).training(data), cut.counted(data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))

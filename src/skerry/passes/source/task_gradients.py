@@ -54,7 +54,7 @@ class TaskGradients:
     ) -> None:
         cut = cut or (withholding or Withholding(site)).cut(data, partial(stated_labels, data, task.meaning))
         self.own_rows, self.own_training_rows = row_count(data), cut.training(data)  # without those of earlier months
-        data, self.cut, self.problem = (keeping or Keeping()).added_to(data, cut, task)
+        data, self.cut, self.problem, self._store = (keeping or Keeping()).added_to(data, cut, task)
         self.task, self.model, self.data, self.site, self._batch_rows = task, model, data, site, batch_rows
         self.training_rows = self.cut.training(data)
         self._unsteering: Faults | None = None  # found once, so that the same rows steer at every model
@@ -64,6 +64,11 @@ class TaskGradients:
         self.doubt = self.cut.doubt
         self.shift = ClassShift(task, model, self.cut.counted(data) if len(self.cut.more) else data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
+
+    def keep_rows(self) -> str | None:
+        """Writes this run's file of kept rows, once. Returns why it cannot."""
+        store, self._store = self._store, None
+        return store() if store else None
 
     @property
     def unrecorded(self) -> Unrecorded:
