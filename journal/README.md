@@ -747,3 +747,8 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 
 - [Sites that had saved their bytes were taken to have missed the last passes](bug-sites-that-saved-bytes-count-as-absent.md)
 - [Tests that failed on a crowded machine, and eased assertions](bug-tests-race-the-clock.md)
+
+## Bugs and decisions of 0.15.0
+
+- [Kept rows brought back what was refused, dropped, deleted or retired](bug-155-kept-rows.md)
+- [A test of two desks failed now and then](bug-173-unsteady-tests.md)

@@ -10,6 +10,8 @@ The archive holds one small run of five sites, copied at these moments:
 
 Its features are in raw units. 0.3.0 aligned before the commit, so its aligning/ is before merge/, with four sites.
 An archive named RELEASE-whole.tar.xz has eight sites that make whole passes, at the last two of these moments.
+RELEASE-next.tar.xz, which is made from RELEASE.tar.xz, has the month after, stopped in training. Only its kept rows
+have the last class.
 """
 
 import json
@@ -120,17 +122,33 @@ def finish(names):
     keep("finished")
 
 
+def begin_next_month(first):
+    subprocess.run(["tar", "xf", first, "--strip-components=1", "finished"], check=True)
+    fleet = FLEET.replace('"stored"', '"next"').replace('"150 s"', '"90 s"')
+    Path("fleet.toml").write_text(fleet.replace("[training]", '[training]\ninit_from = "result/final.safetensors"'))
+    task = Path("task.py").read_text().replace("seed=1 + site.index", "seed=11 + site.index")
+    Path("task.py").write_text(task.replace("mostly sees one class", "mostly sees one class\n    class_mix[-1] = 0"))
+    subprocess.run([*SKERRY, "provision", "fleet.toml", "--out", "bundles"], check=True)
+    nodes = start(*SITES)
+    wait_for(lambda status: not status["score"] and status["trainer"]["steps"] > 400, SITES)
+    stop(nodes, kill=False)
+    keep("training")
+
+
 def main(archive):
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "live").mkdir()
         os.chdir(Path(folder, "live"))
-        write_project(is_whole := "-whole" in archive.name)
-        if not is_whole:
-            begin()
-        finish(SITES_OF_TWO_CELLS if is_whole else SITES)
+        if "-next" in archive.name:
+            begin_next_month(archive.with_name(archive.name.replace("-next", "")))
+        else:
+            write_project(is_whole := "-whole" in archive.name)
+            if not is_whole:
+                begin()
+            finish(SITES_OF_TWO_CELLS if is_whole else SITES)
         os.chdir(folder)
         with tarfile.open(archive, "w:xz", preset=9) as tar:
-            for moment in ("training", "merge", "aligning", "finished")[2 * is_whole :]:
+            for moment in filter(os.path.exists, ("training", "merge", "aligning", "finished")):
                 tar.add(moment)
 
 

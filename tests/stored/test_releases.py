@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import runpy
 import shutil
 import sys
 import tarfile
@@ -12,6 +13,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+import torch
 from safetensors.numpy import load_file
 
 from skerry.daemon.checkpoints import Checkpoints
@@ -168,6 +170,20 @@ def test_a_run_stopped_in_whole_passes_goes_on_from_them_and_seals(stored, resum
     )
     assert not final.cut_short and final.withheld.final > twin.withheld.final - 2 > final.withheld.average
     assert statuses(skerry_json("verify", stored / "finished/result"))["average"] == "passed"
+
+
+@pytest.mark.parametrize("stored", ["0.14.0-next"], indirect=True)
+def test_a_second_month_stopped_in_training_goes_on_with_its_kept_rows(stored, resume):
+    sites = resume(project := stored / "training")
+    assert fetch_and_verify(project, sites).keys() == set(SITES)
+    task, model = runpy.run_path(project / "task.py"), load_file(project / "fetched now/final.safetensors")
+    (built := task["build_model"]().eval()).load_state_dict({name: torch.tensor(each) for name, each in model.items()})
+    features, labels = task["heldout"]()
+    assert (built(features[labels == 5]).argmax(1) == 5).float().mean() > 0.85
+    for site in sites:
+        kept = torch.load(site.bundle.path / "kept/next.pt")
+        assert site.events("resumed")[0]["steps"] and kept["format"] == 2
+        assert (kept["rows"]["ages"] == 1).sum() == len(torch.load(site.bundle.path / "kept/stored.pt")["rows"]["ages"])
 
 
 def test_an_edited_plan_loses_its_digest_and_a_translated_one_keeps_it(stored):
