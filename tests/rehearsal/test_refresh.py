@@ -44,7 +44,7 @@ def test_whole_passes_keep_an_old_fault_and_learn_a_new_one_while_a_site_is_kill
 
 
 def test_verify_prints_the_line_to_add_if_a_loops_faults_have_swapped_their_signs(tmp_path):
-    (loop := tmp_path / "loop.py").write_text(LOOP)
+    (loop := tmp_path / "loop.py").write_text(LOOP.replace('== "loss" else None', '== "loss" else "task"'))
     command = shlex.join([sys.executable, str(loop), str(tmp_path / "task.py")]) + " {index} loop"
     run, _ = refresh(tmp_path, TASK + SWAPPED, {}, 4, "10 models", options=["--loop", command])
     assert not failed(run.out), run.process.stderr

@@ -104,7 +104,10 @@ class Unmoved:
 
 
 class RestingInPasses:
-    """All sites find the same places in the average. If it has trained nowhere, it says nothing, and none rests."""
+    """All sites find the same places in the average. If it has trained nowhere, it says nothing, and none rests.
+
+    A parent's statistics then stay too, since nothing shows which of its norms training would keep in eval mode.
+    """
 
     def __init__(self, model: nn.Module, average: State, initial: State, unmoved: Iterable[str] = ()) -> None:
         """`unmoved` has each contributor's `Unmoved`."""
@@ -114,7 +117,7 @@ class RestingInPasses:
         self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
         self.trained = {at.weight for at in places} - {at.weight for at in resting if at.row is ...}
         self.statistics: set[str] = set()  # of the BatchNorm layers that training kept in eval mode
-        for path, norm in model.named_modules() if len(resting) < len(places) else ():
+        for path, norm in model.named_modules() if len(resting) < len(places) or layout_of(model).inherited else ():
             own = [Place(f"{path}.{name}".lstrip("."), each, ...) for name, each in norm.named_buffers(recurse=False)]
             own = [at for at in own if at.name.endswith(("running_mean", "running_var")) and at.name in average]
             if all(np.array_equal(average[at.name], initial[at.name]) for at in own):

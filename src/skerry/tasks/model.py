@@ -93,7 +93,7 @@ def initial_model(
         load_state(model, parent.state(layout_of(model)))
     layout = with_stated(layout_of(model), task.contract, model)
     readers = [partial(_first_batch, source) for source in sources]
-    layout = traced(layout, model, task.traced_loss, [*readers, partial(_named_batch, task)])
+    layout = traced(layout, model, task.traced_loss, [*readers, partial(_named_batch, task)], twin if parent else None)
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize or isinstance(model, Standardized) else layout.unscaled
     if parent:
@@ -256,6 +256,11 @@ def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
         raise BadInput(
             "training.keep_outliers needs a model that clamps its readings, or those sites would ruin it. Delete the "
             "line, and give ranges that cover all sites: return skerry.Standardized(model, features=[(low, high), ...])"
+        )
+    if fleet.training.steps == 0 and (structure := layout_of(model).structure) and structure.copies:
+        raise BadInput(
+            "training.steps = 0: only steps show whether {} follows {} as a moving average does, so a refresh could "
+            "leave it behind. Delete that line, and train as usual.".format(*structure.copies[0])
         )
     check_fleets_rows(fleet, task)
     return _described(task, model, fleet.training.init_from)

@@ -51,6 +51,7 @@ from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.own_loop import OwnLoop
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
+from skerry.trainer.refreshing import check_refresh
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import Schedules, all_lengths, latecomers_named
 from skerry.trainer.scoring import score_final_model
@@ -133,6 +134,9 @@ class Run(Recording):
         self._begin()
         batches = self._source.batches(loader)
         if self._plan.training.is_skipped and not self._frozen:
+            check_refresh(
+                self._trainee.model, self._trainee.optimizers, has_stated_loss=not loop or loop.states_its_loss
+            )
             self._count_classes(batches, self._pace.end_s + self._plan.merge.grace_s / 4)
             self._checkpoint()
         elif self._bundle.is_associate and self._follower.is_due and self._plan.training.hides(self._trainee.rows):

@@ -27,9 +27,19 @@ INTEGERS = ((0, 1), (1,), (0,))  # a length may not be 0, and a table of one row
 LONGEST_REASON = 120
 
 
-def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: Iterable[ReadBatch] = ()) -> Layout:
-    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be."""
-    copies, reason = frozen_copies(model), "no batch was found that it takes"
+def traced(
+    layout: Layout,
+    model: nn.Module,
+    loss: Loss | None = None,
+    readers: Iterable[ReadBatch] = (),
+    new: nn.Module | None = None,
+) -> Layout:
+    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be.
+
+    `new` is the model as it is built. A moving average no longer equals its original in a parent's weights.
+    """
+    copies = tuple((dict(frozen_copies(model if new is None else new)) | dict(frozen_copies(model))).items())
+    reason = "no batch was found that it takes"
     changing = {frozen for frozen, _ in copies}
     layout = replace(layout, untraced=reason)
     for example, needs_loss in _examples(model, loss, readers):

@@ -1,0 +1,23 @@
+# A refresh did without what only steps show
+
+**Found by** an independent test of 0.15.0, before its release. The passes learn several facts from the local training before them, and a refresh has none.
+
+| The program | What the refresh did | Now |
+| --- | --- | --- |
+| A loop standardises its batches itself | A usual run refuses it. The refresh never ran its body, and tuned the model on raw rows | The loop must state its loss |
+| A frozen base keeps its BatchNorm in eval mode | The passes measured its statistics again, so the adapter no longer fitted the base | Statistics stay the parent's |
+| The model answers with a moving average of its weights | The passes trained the weights and left the average behind | `plan` refuses it |
+| An optimizer holds only the head (found by reading) | The passes would train every layer | The site refuses it |
+
+The same test found an older bug. Frozen copies were looked for after the parent's weights were loaded, when a moving average no longer equals its original. So it was planned as frozen, and every site stopped in its second month. They are now also looked for in the model as it is built.
+
+| Option | Verdict |
+| --- | --- |
+| Let the loop take some steps, and throw them away | It would show all four, but only by watching the user's code, and a warm-up from a rate of 0 shows nothing |
+| Hold only the norms that `model.train()` leaves in eval mode | Many loops call `eval()` on the base by themselves |
+| Let every frozen copy follow its original | A teacher for distillation must not |
+| Refuse what is not stated, and hold all statistics | Chosen |
+
+**Cost.** In a refresh, BatchNorm can follow a drift only through its own weights. That cost was not measured.
+
+**Tests.** `tests/trainer/test_refreshing.py`.
