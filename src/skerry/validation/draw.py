@@ -2,11 +2,13 @@
 
 A block is  gap | steer | gap | JUDGE | gap | steer | gap,  so the rows that judge lie farthest from those that train.
 Where rows are sorted by class, or a fault is rare or fills one stretch, that class has blocks of its own.
+A class that still has no row to judge by gives the end of one of its spells, which needs a gap on only one side.
 """
 
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +33,7 @@ ENOUGH_GROUPS, FEWEST_GROUPS = 12, 3
 SHORT_SERIES = 2048  # windows, which a model can know by heart
 MOST_LOST = 0.4  # of any kind of row
 ATTEMPTS = 8
+SPELL_ROWS = 16  # that judge a class which is missed otherwise, if that is no more than FEW_SHARE of it
 
 Uses = NDArray[np.uint8]
 
@@ -68,31 +71,85 @@ def by_groups(structure: Structure, withhold: Withhold | None) -> bool:
 
 
 def draw(structure: Structure, before: Uses, rules: Rules) -> Uses:
-    """Gives each `NEW` row a use, and leaves the others theirs.
+    """Gives each `NEW` row a use, and leaves the others theirs, unless a withheld group has to train after all.
 
     The first draw holds that lets every kind train and judge, or else the one that comes nearest.
     """
+    if not rules.withhold and (before == NEW).any() and by_groups(structure, None):
+        before = _released(structure, before)
     kinds, new = structure.kinds, np.flatnonzero(before == NEW)
     counts = np.bincount(kinds)
     should_judge = counts * SHARE >= 1 if structure.has_classes else counts < 0
     best: tuple[tuple[float, ...], Uses] | None = None
     for rank, uses in _draws(structure, before, new, rules):
-        lost = max(0.0, _most_lost(kinds, uses) - MOST_LOST)
-        is_judged = np.bincount(kinds[uses == JUDGES], minlength=len(counts)) > 0
-        flaws = lost, rank, int((should_judge & ~is_judged).sum())
+        shares = _lost(kinds, uses == TRAINS)
+        lost = max(0.0, float(shares.max()) - MOST_LOST)
+        is_missed = should_judge & (np.bincount(kinds[uses == JUDGES], minlength=len(counts)) == 0)
+        flaws = lost, rank, int(is_missed.sum()), float(shares[is_missed].sum())  # those must still spare some
         if best is None or flaws < best[0]:
             best = flaws, uses
         if not (lost or flaws[2]) or (not best[0][0] and best[0][1] < rank):
             break
     assert best is not None
+    if best[0][2] and rules.withhold != "groups":
+        _judge_by_spells(structure, best[1], before == NEW, should_judge, rules)
     return best[1]
 
 
-def _most_lost(kinds: Indexes, uses: Uses) -> float:
-    """The largest share of a kind that does not train."""
+def _in_withheld_groups(structure: Structure, before: Uses) -> NDArray[np.bool_]:
+    """The rows of groups of which none has trained or is yet to get a use."""
+    assert structure.groups is not None
+    return ~np.isin(structure.groups, np.unique(structure.groups[(before == TRAINS) | (before == NEW)]))
+
+
+def _released(structure: Structure, before: Uses) -> Uses:
+    """A fault may strike just the turbine that has been withheld so far. Its latest rows are then drawn anew."""
+    assert structure.groups is not None
+    is_withheld = _in_withheld_groups(structure, before)
+    is_lost = is_withheld & (_lost(structure.kinds, ~is_withheld) > MOST_LOST)[structure.kinds]
+    is_late = True if structure.times is None else structure.times >= structure.times[before == NEW].min()
+    is_released = is_late & np.isin(structure.groups, np.unique(structure.groups[is_lost & is_late]))
+    return np.where(is_released, NEW, before).astype(np.uint8)
+
+
+def _judge_by_spells(
+    structure: Structure, uses: Uses, is_new: NDArray[np.bool_], should_judge: NDArray[np.bool_], rules: Rules
+) -> None:
+    """Changes `uses`, for the rarest class first. One that is too short to both train and judge only trains."""
+    kinds, random, margin = structure.kinds, np.random.default_rng(rules.seed), structure.window - 1
+    groups = np.zeros_like(kinds) if structure.groups is None else structure.groups
+    order = np.arange(len(kinds)) if margin or structure.times is None else np.argsort(structure.times, kind="stable")
+    order = order if margin else order[np.argsort(groups[order], kind="stable")]
+    kinds, groups, found, is_free = kinds[order], groups[order], uses[order], is_new[order]
+    if by_groups(structure, rules.withhold):  # where a whole series has one label, a model can know it by heart
+        is_free &= np.isin(groups, groups[1:][(np.diff(kinds) != 0) & (np.diff(groups) == 0)])
+    counts, room = np.bincount(kinds), SHARE * is_new.sum() + 2 * margin
+    lost = np.bincount(kinds[found != TRAINS], minlength=len(counts))
+    is_missed = should_judge & (np.bincount(kinds[found == JUDGES], minlength=len(counts)) == 0)
+    for kind in sorted(np.flatnonzero(is_missed).tolist(), key=counts.__getitem__):
+        own = np.flatnonzero((kinds == kind) & is_free & (found == TRAINS))
+        ends = 1 + np.flatnonzero(np.diff(own, append=-1) != 1)
+        most = min(FEW_SHARE * len(own), max(LEAST_SHARE * len(own), FEW_FLEET_ROWS / rules.sites, SPELL_ROWS))
+        sizes = (math.ceil(most / 2**halvings) for halvings in range(ATTEMPTS))
+        for size, end in product(sizes, random.permutation(ends)[:ATTEMPTS].tolist()):
+            judges, gap = own[max(0, end - size) : end], margin or size // 3
+            steps = judges[np.isin(judges - 1, judges, invert=True) | np.isin(judges + 1, judges, invert=True), None]
+            near = (steps + np.arange(-gap, gap + 1)).clip(0, len(kinds) - 1)
+            near = np.union1d(judges, near[(groups[near] == groups[steps]) & (found[near] > JUDGES)])
+            cost = np.bincount(kinds[near[found[near] == TRAINS]], minlength=len(counts))
+            shares = (lost + cost)[cost > 0] / counts[cost > 0]  # a gap may take rows of a fault next to it
+            is_spare = lost[kind] + cost[kind] <= MOST_LOST * counts[kind] and shares.max() <= 1 / 2
+            if is_spare and is_free[near].all() and cost.sum() <= room:
+                found[near], found[judges], lost, room = GAP, JUDGES, lost + cost, room - cost.sum()
+                break
+    uses[order] = found
+
+
+def _lost(kinds: Indexes, trains: NDArray[np.bool_]) -> NDArray[np.float64]:
+    """The share of each kind that does not train."""
     counts = np.bincount(kinds)
-    lost = np.bincount(kinds[uses != TRAINS], minlength=len(counts)) / np.maximum(counts, 1)
-    return float(np.where((lost < 1) & (counts * SHARE < 1), 0, lost).max())
+    lost = np.bincount(kinds[~trains], minlength=len(counts)) / np.maximum(counts, 1)
+    return np.where((lost < 1) & (counts * SHARE < 1), 0, lost)
 
 
 def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> Iterator[tuple[int, Uses]]:
@@ -107,12 +164,12 @@ def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> It
 
     if by_groups(structure, rules.withhold) and structure.groups is not None:
         fresh = new[~np.isin(structure.groups[new], np.unique(structure.groups[before != NEW]))]
-        is_judged = bool((before == JUDGES).any())
+        is_judged = bool((before[_in_withheld_groups(structure, before)] == JUDGES).any())
         if np.count_nonzero(np.bincount(structure.groups[fresh])) >= FEWEST_GROUPS:
             yield from ((0, done(fresh, _groups(structure.groups[fresh], sizes, random))) for random in randoms)
             if rules.withhold:
                 return
-        elif is_judged:
+        elif is_judged or (rules.withhold and (before == JUDGES).any()):
             yield 0, done(new, np.full(len(new), TRAINS, np.uint8))
             return
     if structure.times is not None:  # so that a gap holds for all of the site's turbines
