@@ -10,8 +10,8 @@ from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Paired, Scored, Vote, Withheld
-from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, prefers_parent
-from tests.merge.verdicts import Standing, improves, judged, verdict
+from skerry.merge.seal.verdict import UNCOVERED, UNSCORED
+from tests.merge.verdicts import Standing, improves, judged, prefers_parent, verdict
 
 BALANCED = Metric.named("balanced_accuracy")
 ROWS = 1000  # of each site

@@ -9,6 +9,8 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import pooled_report
 from skerry.formats.traces import Meeting, Trace, Traces
 from skerry.merge.seal.hearing import Hearing
+from skerry.merge.seal.verdict import Turnout, parents_verdict
+from skerry.merge.stakes import Stakes
 
 NAMES = ["a", "b", "c", "d"]
 
@@ -24,14 +26,23 @@ class Standing(NamedTuple):
     is_barred: bool = False
 
 
-def verdict(sums, chosen, sites, may_miss=MAY_MISS):
+def hearing(sums, chosen, sites, may_miss=MAY_MISS):
     def those(has):
         return tuple(site for site, each in enumerate(sites) if getattr(each, has))
 
     records = {site: Record(site, b"", sites[site].weight, 1, classes=sites[site].classes) for site in those("weight")}
     traces, barred = Traces({site: Trace(met=sites[site].met) for site in those("met")}), those("is_barred")
     said = Assessment(scorers=those("has_scored"), decliners=barred, barred=barred, withheld=sums, traces=traces)
-    return Hearing(len(sites), records, those("has_finished"), said, chosen, may_miss).verdict
+    return Hearing(len(sites), records, those("has_finished"), said, chosen, may_miss)
+
+
+def verdict(sums, chosen, sites, may_miss=MAY_MISS):
+    return hearing(sums, chosen, sites, may_miss).verdict
+
+
+def prefers_parent(sums, chosen):
+    """To the final model of these sums, with no site away."""
+    return parents_verdict(sums, chosen, Stakes({}, MAY_MISS), Turnout()).is_kept
 
 
 def judged(sums, chosen=None):

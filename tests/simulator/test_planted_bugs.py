@@ -22,7 +22,7 @@ from skerry.merge.average.sum import Sum
 from skerry.merge.keeping import placement
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.seal import canvass, proposer, verdict
+from skerry.merge.seal import canvass, proposer, ranking
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.proposer import Proposer
 from skerry.merge.seal.stage import Sealing
@@ -132,7 +132,7 @@ def seal_on_one_cells_word(patch):
 
 
 def ship_what_lost(patch):
-    patch.setattr(verdict, "_gains", lambda *_: (True, True))
+    patch.setattr(ranking, "_gains", lambda *_: (True, True))
 
 
 def name_no_reason(patch):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from skerry.daemon.snapshot import withheld_scores
 from skerry.data.batches import Rows
 from skerry.formats.class_shares import FleetMix
+from skerry.formats.hits import Hits
 from skerry.formats.lineage import Form, Taught
 from skerry.formats.manifest import Correction, Excluded, Manifest
 from skerry.formats.plan import TrainingPlan
@@ -259,3 +260,19 @@ def test_a_regression_that_names_its_error_is_still_held_to_two_points_of_r2():
     plan = SimpleNamespace(training=SimpleNamespace(metric=Metric.named("rmse")))
     run = SimpleNamespace(plan=plan, document=lambda name: ours if name == SUMMARY_FILE else best)
     assert near_baseline(run, SimpleNamespace(model_digest="d")).status == "passed"
+
+
+@pytest.mark.parametrize(
+    ("final", "parent", "status"),
+    [(24, 0, "not checked"), (24, 25, "not checked"), (3, 0, "failed"), (16, 25, "failed")],
+)
+def test_a_fault_too_short_to_judge_fails_only_a_model_that_misses_it(judge, final, parent, status):  # noqa: F811
+    sites = judge([faults(seed, [0.98, 0.02, 0]) for seed in range(4)], KNOWS_ALL, KNOWS_ALL, parent=KNOWS_ALL)
+    ours, theirs = (Hits((0, 128, 128, 25), (0, 128, 128, each)) for each in (final, parent))
+    check = checks_of([replace(pool(sites), trained=(ours, ours, theirs))], taught=(9000, 200, 100))["classes"]
+    assert check.status == status and "class 2" in check.detail
+
+
+def test_an_undecided_ranking_fails(judge):  # noqa: F811
+    sites = judge([turbine(seed, 1) for seed in range(4)], *2 * [linear([[1.0]])])
+    assert "ranking" not in checks_of(sites) and checks_of(sites, undecided="why")["ranking"].status == "failed"

@@ -99,6 +99,11 @@ def _trained_line(sums: Withheld, name: str) -> Line:
     return Line(name, 0, None, None, None)
 
 
+def _only_trained(sums: Withheld, name: str) -> Line | None:
+    """This month's rows of a class, or else the kept ones."""
+    return next((line for each in (sums, *sums.months[1:]) if (line := _trained_line(each, name)).rows), None)
+
+
 def unchecked(sums: Withheld, names: Sequence[str]) -> Iterator[str]:
     """What sites could not check, in words."""
     found = {words: {each.site for each in sums.gaps if each.lack == lack} for lack, words in LACKS.items()}
@@ -134,6 +139,7 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
         sites_beside_parent=sum(each.parent is not None for each in sites),
         sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
         rowless=tuple(each.name for each in classes if not each.rows),
+        trained=tuple(filter(None, (_only_trained(sums, each.name) for each in classes if not each.rows))),
     )
 
 

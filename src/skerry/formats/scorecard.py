@@ -111,6 +111,7 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
     rowless: tuple[str, ...] = ()  # all classes of which no site had a row to judge by. It is never cut short
     made: tuple[Line, ...] = ()  # up to 0.13.0: classes without rows, on rows that were made from the parent
+    trained: tuple[Line, ...] = ()  # the `rowless` classes that have trained in this run, on some of those very rows
 
     def label(self, name: str) -> str:
         """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""
@@ -196,10 +197,11 @@ class WithheldScores(Struct, frozen=True, kw_only=True):
     unchecked: tuple[str, ...] = ()  # what some sites could not read or compute, with their names
     skipped_rows: int = 0  # that failed for the average too, and are in no score
     conflicts: tuple[Conflict, ...] = ()
+    undecided: str = ""  # why another of the seal's models may be far better than the final one
 
     @property
     def is_of_use(self) -> bool:
-        return self.beats_constant is not False and not (self.trails_parent or self.conflicts)
+        return self.beats_constant is not False and not (self.trails_parent or self.conflicts or self.undecided)
 
 
 _Scores = TypeVar("_Scores", Scorecard, WithheldScores)

@@ -75,6 +75,7 @@ class Scored(Struct, frozen=True, array_like=True):
     own_excess: Paired = Paired()
     by_target: Tally | None = None  # of several quantities: the totals and the squares of each one's `excess`
     hits: Hits | None = None  # sums from up to 0.9.0 have none
+    loss_excess: Paired | None = None  # only of a parent, and only where `Withheld.lead` is in loss
 
     def __add__(self, other: "Scored") -> "Scored":
         return Scored(
@@ -86,6 +87,7 @@ class Scored(Struct, frozen=True, array_like=True):
             self.own_excess + other.own_excess,
             _either(self.by_target, other.by_target),
             self.hits and other.hits and self.hits + other.hits,
+            self.loss_excess and other.loss_excess and self.loss_excess + other.loss_excess,
         )
 
 
@@ -283,21 +285,23 @@ class Withheld(Struct, frozen=True, array_like=True):
     def against_parent(self) -> "Withheld":
         """With the parent in the average's place, at the sites that have scored it on rows that did not train."""
         heldout = self.heldout.against_parent() if self.heldout and self.heldout.beside_parent else None
+        months, trained = tuple(each.against_parent() for each in self.months), self.trained[:1] + self.trained[2:] * 2
         if self.stands_in or not ((some := self.beside_parent) and some.parent):
-            return Withheld(self.weight, self.sites, heldout=heldout)
-        lead = some.lead_over(some.parent, Metric.named("r2"))  # in errors, unless there are several quantities
-        return replace(some, average=some.parent, lead=lead, vote=Vote(), heldout=heldout)
+            return Withheld(self.weight, self.sites, heldout=heldout, trained=trained)
+        lead = some.parent.loss_excess or some.lead_over(some.parent, Metric.named("r2"))  # errors, or points of R²
+        some = replace(some, average=some.parent, lead=lead, vote=Vote())
+        return replace(some, heldout=heldout, months=months, trained=trained)
 
     def with_parent_final(self) -> "Withheld":
         """For a seal that keeps the parent. Call it on sums that are `without_candidate`."""
         heldout = self.heldout.with_parent_final() if self.heldout and self.heldout.beside_parent else None
         months = tuple(replace(each.with_parent_final(), trained=each.trained[2:] * 3) for each in self.months)
         if not ((old := (some := self.against_parent()).parent) and (new := some.final)):
-            return replace(some, heldout=heldout, gaps=self.gaps, months=months)
+            return replace(some, heldout=heldout, gaps=self.gaps, months=months, trained=())
         parent = Scored(old.loss, old.tally, own=old.own, hits=old.hits)
         sites = tuple(each.with_parent_final() for each in self.by_site if each.parent_error is not None)
         some = replace(some, final=parent, average=new, parent=parent, parent_to_average=None, lead=Paired())
-        return replace(some, by_site=sites, heldout=heldout, gaps=self.gaps, months=months)
+        return replace(some, by_site=sites, heldout=heldout, gaps=self.gaps, months=months, trained=())
 
     def headline(self, chosen: Metric | None) -> Metric:
         """The plan's, or the usual one if these sums do not give that."""

@@ -92,6 +92,10 @@ class Summing:
         )
         by_loss = has_loss and (self.goes_by_loss or (self.chosen or sums.headline(None)).name not in OF_ERRORS)
         lead = (parts if by_loss else errors).excess("average", "final", weight)
+        if by_loss and sums.parent and sums.parent_to_average:
+            parent = replace(sums.parent, loss_excess=parts.excess("parent", "final", weight))
+            to_average = replace(sums.parent_to_average, loss_excess=parts.excess("parent", "average", weight))
+            sums = replace(sums, parent=parent, parent_to_average=to_average)
         return replace(sums, lead=lead, by_site=(self._site_error(sums, guessed.errors if guessed else parts),))
 
     def _with_new_outputs(self, tried: Mapping[str, Trial], old: int, width: int) -> Withheld:

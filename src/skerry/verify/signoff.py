@@ -13,6 +13,7 @@ from skerry.verify.verdict import Check, Verdict
 SUSPECT = "Suspect: "
 RIVALS = {
     "judged": "the aligned model",
+    "ranking": "the seal's other models",
     "constant": "a constant prediction",
     "parent": "the model that it started from",
     "classes": "the classes that it should know",

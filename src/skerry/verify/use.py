@@ -11,7 +11,7 @@ from skerry.formats.lineage import KNOWN_ROWS
 from skerry.formats.manifest import Manifest, is_outtrained
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
 from skerry.formats.scorecard import FEW, TOO_FEW_SITES, Scorecard, WithheldScores
-from skerry.formats.setbacks import setbacks
+from skerry.formats.setbacks import CLASS_POINTS, LEAST_MADE, setbacks
 from skerry.verify.verdict import USE, Check, judged, unchecked
 from skerry.verify.wording import (
     UNCHECKED,
@@ -20,6 +20,7 @@ from skerry.verify.wording import (
     describe_fallback,
     describe_idle,
     describe_parent,
+    describe_undecided,
     describe_unheard,
     describe_withheld,
     doubts,
@@ -63,8 +64,10 @@ def use_checks(
         checks.append(unlike or _parent(manifest.parent, withheld, card, sealed))
     if withheld and withheld.conflicts:
         checks.append(judged(USE, "months", [describe_conflicts(withheld, card)], ""))
-    if card and card.rowless and manifest.parent and (lost := _unchecked_classes(manifest, card)):
-        checks.append(judged(USE, "classes", [_describe_unchecked(lost, card)], ""))
+    elif withheld and withheld.undecided:
+        checks.append(judged(USE, "ranking", [describe_undecided(withheld)], ""))
+    if card and card.rowless and manifest.parent and (rowless := _unchecked_classes(manifest, card)):
+        checks.append(_classes(rowless, card, sealed or card))
     if card and chosen and chosen.name == "balanced_accuracy" and (problem := _unweighed(manifest, card)):
         checks.append(judged(USE, "heard", [problem], ""))
     if manifest.is_unjudged:
@@ -159,6 +162,16 @@ def _unchecked_classes(manifest: Manifest, card: Scorecard) -> list[int]:
     known = {number for number, rows in enumerate(manifest.taught.rows) if rows >= KNOWN_ROWS}
     form, lacking = manifest.form, (int(name) for name in card.rowless if name.isdecimal())
     return [each for each in lacking if (each in known or form.has_plain_parent) and each not in form.retired]
+
+
+def _classes(rowless: list[int], card: Scorecard, sealed: Scorecard) -> Check:
+    """A model that finds the rows of a class which trained has not forgotten it, though they flatter its recall."""
+    found = {int(x.name): x for x in sealed.trained if (x.final or 0) > max(LEAST_MADE, (x.parent or 0) - CLASS_POINTS)}
+    if lost := [each for each in rowless if each not in found]:
+        return judged(USE, "classes", [_describe_unchecked(lost, card)], "")
+    lines = (f"{card.label(str(x))}: {found[x].final:.0f}% of {found[x].rows:,} rows" for x in rowless[:FEW])
+    text = "these classes had no row to spare, and are unjudged. Their recall on rows that trained is, for class "
+    return unchecked(USE, "classes", text + ", ".join(lines))
 
 
 def _describe_unchecked(numbers: list[int], card: Scorecard) -> str:

@@ -64,6 +64,13 @@ def describe_conflicts(scores: WithheldScores, card: Scorecard | None) -> str:
     )
 
 
+def describe_undecided(scores: WithheldScores) -> str:
+    return (
+        f"the seal could not tell which model is better: {scores.undecided}. `skerry fetch` brings the average, and "
+        "the passes' model if that lost. Score them and any parent on rows that you trust"
+    )
+
+
 def _beside(metric: Metric, others: dict[str, float | None], scores: WithheldScores | Line) -> str:
     parent = "the parent"
     if scores.paired is not None:
@@ -157,6 +164,8 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorec
         yield "Problem", "the final model is clearly worse than the one that it started from"
     if scores and scores.conflicts:
         yield "Problem", describe_conflicts(scores, card)
+    elif scores and scores.undecided:
+        yield "Problem", describe_undecided(scores)
 
 
 def doubts(scores: WithheldScores, card: Scorecard | None = None) -> Iterator[Row]:

@@ -51,7 +51,7 @@ def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Fig
     final = run.own.corrected(candidates[sealed] if sealed < len(candidates) else [])
     if setup.trial.init_from:
         last = heard[sealed if sealed < len(heard) else 0]
-        keeps_parent = layout_of(setup.initial).inheritance.is_same_model and last.prefers_parent
+        keeps_parent = layout_of(setup.initial).inheritance.is_same_model and last.on_parent.is_kept
         found = conflicts(last.parents_sums if keeps_parent else last.winners_sums, setup.metric)
         figures |= {"keeps_parent": keeps_parent, "conflicts": len(found)}
         final = tensors_of(setup.initial) if keeps_parent else final

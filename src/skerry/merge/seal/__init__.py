@@ -2,6 +2,7 @@
 
     stage      says when this site takes a turn at proposing, and learns the decision
     proposer   one attempt: gathers candidates, has them judged, and gets the verdict accepted
+    ranking    the pure function that says which of two models the rows favour
     verdict    the pure function that says whether a candidate ships
     hearing    what is known of each site for the verdict, in a real fleet or a simulated one
     value      the value that is proposed

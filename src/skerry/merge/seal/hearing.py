@@ -7,7 +7,7 @@ from skerry.formats.messages import Assessment
 from skerry.formats.score import Metric
 from skerry.formats.traces import Traces
 from skerry.formats.withheld import Withheld
-from skerry.merge.seal.verdict import UNSCORED, Turnout, Verdict, prefers_parent, verdict
+from skerry.merge.seal.verdict import UNSCORED, ParentsVerdict, Turnout, Verdict, parents_verdict, verdict
 from skerry.merge.stakes import Stake, Stakes
 
 
@@ -38,7 +38,6 @@ class Hearing:
         may_miss: float,
     ) -> None:
         self._weights = weights = [records[site].weight if site in records else 0 for site in range(sites)]
-        self._metric = metric
         self.assessment, self.sums = assessment, assessment.withheld or Withheld()
         self._traces, unread = assessment.traces or Traces(), {*assessment.unread}
         scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
@@ -53,8 +52,11 @@ class Hearing:
         with_gaps = unread | {each.site for each in self.sums.gaps if each.lack not in ("finite", "months")}
         turnout = Turnout(silent, silent.difference(finishers), awaited, with_gaps)
         self.missing, self.verdict = awaited, Verdict(False, UNSCORED, is_open=True, is_unjudged=True)
+        self.on_parent = ParentsVerdict()  # which meets the candidate if that has won, and else the average
         if 2 * self.weight > sum(weights):
-            self.verdict = verdict(self.sums, metric, Stakes(stakes, may_miss), turnout)
+            self.verdict = verdict(self.sums, metric, at_stake := Stakes(stakes, may_miss), turnout)
+            self.on_parent = parents_verdict(self.winners_sums, metric, at_stake, turnout)
+            self.verdict = self.verdict._replace(is_open=self.verdict.is_open or self.on_parent.is_open)
 
     @property
     def winners_sums(self) -> Withheld:
@@ -63,11 +65,6 @@ class Hearing:
     @property
     def parents_sums(self) -> Withheld:
         return self.sums.without_candidate().with_parent_final()
-
-    @property
-    def prefers_parent(self) -> bool:
-        """To the candidate if that has won, and else to the average."""
-        return self.verdict.trouble != UNSCORED and prefers_parent(self.winners_sums, self._metric)
 
     def _stakes(self, records: Mapping[int, Record]) -> dict[int, Stake]:
         """A site outside the average counts as far as gossip or the parent has put its knowledge there.

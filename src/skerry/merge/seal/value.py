@@ -37,13 +37,15 @@ class Findings(Hearing):
 
     def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
         plan = self._context.plan
-        keeps_parent = plan.layout.inheritance.is_same_model and self.prefers_parent
+        keeps_parent = plan.layout.inheritance.is_same_model and self.on_parent.is_kept
         winner = self.candidate if self.verdict.ships else None
         shipped, names = None if keeps_parent else winner, self._names()
         sums = self.parents_sums if keeps_parent else self.winners_sums
         have_returned = shipped and cut_short != ORDERED and self.missed > 1 / 2
         returned = Unheard(round(self.missed, 4), have_returned=True) if have_returned else None
         scores, card = pooled_report(sums, plan.training, names), scorecard(sums, plan.training, names)
+        undecided = self.on_parent.undecided or self.verdict.undecided
+        scores = scores and replace(scores, undecided=undecided)
         return Seal(
             shipped,
             cut_short or (MISSED if shipped and self.have_many_missed else None),
