@@ -21,6 +21,11 @@ BREACH = "constraint_breach"  # only of a model that `project` would move, by th
 UNCOUNTED = "uncounted"  # why a site's scores are in none of the fleet's
 _LABELS = {"accuracy": "Accuracy", "balanced_accuracy": "Balanced accuracy", "r2": "100 x R²", "f1": "F1"}
 _AN_ERROR = re.compile(r"loss|err|mse|mae|mape|nll|perplexity|brier|residual", re.IGNORECASE)
+_CERTAIN = re.compile(  # the names for which that guess cannot be wrong
+    r"(balanced_)?accuracy|r2|f1|recall|precision|(pr_|roc_)?auc|r?mse|mae|mape|nll|perplexity|brier"
+    r"|(?!neg|inv|minus)([a-z0-9]+_)?(loss|error)",
+    re.IGNORECASE,
+)
 
 
 class Metric(Struct, frozen=True):
@@ -30,6 +35,11 @@ class Metric(Struct, frozen=True):
     @classmethod
     def named(cls, name: str, better: Better | None = None) -> "Metric":
         return cls(name, better or ("lower" if _AN_ERROR.search(name) else "higher"))
+
+    @property
+    def is_direction_certain(self) -> bool:
+        """From its name alone."""
+        return bool(_CERTAIN.fullmatch(self.name))
 
     @property
     def label(self) -> str:

@@ -43,6 +43,11 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
         request = request_of(fleet, layout, initial_digest, parent)
         if request.steps == request.align_s == 0:
             raise BadInput("merge.align_time: with training.steps = 0, the passes are all that a run does. Delete it")
+        if (metric := request.metric) and not (fleet.training.better or metric.is_direction_certain):
+            raise BadInput(
+                f'training.metric: the seal chooses the model by "{metric.name}", and that name does not say which way '
+                'is better. Under [training], add better = "lower" for an error, or better = "higher" for a score'
+            )
         return _aligning_plan(request) if request.align and request.align_s != 0 else plan_for(request)
     except BadInput as error:
         raise BadInput(f"{fleet.path}: {error}") from None
