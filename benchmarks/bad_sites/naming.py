@@ -7,6 +7,7 @@ from skerry.data.batches import row_count
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.suspects import by_accuracy, by_errors
+from skerry.formats.withheld import Withheld
 from skerry.lab.simulate.members import Members, Weights
 from skerry.lab.simulate.run import Figures
 from skerry.lab.simulate.trial import Setup
@@ -25,5 +26,6 @@ def named(setup: Setup, final: Weights, figures: Figures) -> Figures:
         if row_count(data := setup.task.site_data(site)) >= LEAST_ROWS:
             traits[name] = traits_of(setup.task, model, data, site, LEAST_ROWS, adjusts=adjusts)
     training = TrainingPlan(None, 0, 0.0, least_rows=LEAST_ROWS, metric=setup.metric)
-    card = scorecard(Members(setup, final).judged([], adjusts=adjusts), training, names)
+    sums = Members(setup, final).judged([], adjusts=adjusts).withheld or Withheld()
+    card = scorecard(sums, training, names)
     return {f"named_{each.site}": 1 for each in (*by_traits(traits), *by_errors(card), *by_accuracy(card))}

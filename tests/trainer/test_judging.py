@@ -22,8 +22,8 @@ from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
 from skerry.merge.align.contradiction import contradicting
 from skerry.passes.judge.pass_record import PassRecord
+from skerry.passes.source.fit import task_fit
 from skerry.passes.source.task_gradients import TaskGradients
-from skerry.passes.whole.task_source import task_fit
 from skerry.tasks.contract import PLAIN, Contract, Other, Quantities
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of

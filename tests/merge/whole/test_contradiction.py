@@ -182,3 +182,10 @@ def test_codes_that_the_loss_masks_neither_leave_a_site_out_nor_hide_its_sign(ho
     targets[0] = (sign * targets[0]).masked_fill(torch.rand(256, 6) < 0.1, -999)
     fits = [fit_of(objective, knowing(), [batch], 48) for batch in zip(features, targets, strict=True)]
     assert [each.fault for each in left_out(dict(enumerate(fits)), 0.5).values()] == ["sign"] * (sign < 0)
+
+
+def test_a_member_that_the_model_tells_from_the_others_harms_none_of_them():
+    usual = Fit(250, 0.2, 0.69, 1.0, 0.03, 0.8, 60.0, 1.0, classes=b"\x03")
+    set_apart = Fit(250, 0.71, 0.69, 0.1, 0.4, 0.002, 0.5, 0.5, classes=b"\x03")
+    assert not left_out(dict(enumerate([set_apart, *[usual] * 7])), 0.5)
+    assert list(left_out(dict(enumerate([replace(set_apart, loss=2.0), *[usual] * 7])), 0.5)) == [0]

@@ -124,8 +124,9 @@ class _Run:
 
     def _compare(self, seats: list[Seat]) -> None:
         """As `merge.align.turns.comparing` does."""
+        standing = {site: each for part in self.each(Members.findings) for site, each in part.items()}
         for _, site in seats:
-            self.records[site].add(self._findings.get(site))
+            self.records[site].add(standing[site])
         if new := {site: fit for part in self.each(Members.fits, set(seats)) for site, fit in part.items()}:
             self._fits |= new
             cells = (contradicting({site: self._fits.get(site) for site in cell}) for cell in self._setup.cells)

@@ -26,7 +26,6 @@ from skerry.passes.sketched.aligner import Aligner
 from skerry.passes.sketched.feeder import Feeder
 from skerry.passes.sketched.shared import Handover, SharedModel
 from skerry.passes.source.task_gradients import TaskGradients
-from skerry.passes.whole.task_source import task_fit
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
 from skerry.tasks.undo import random_state_kept
@@ -106,12 +105,17 @@ class Members:
         sent, device = {}, torch.device(self._trial.device).type
         for aligner, gradients, seat in self._members:
             if seat in seats:
-                aligner.present = present
+                aligner.present, aligner.finding = present, findings.get(seat[1])
+                if isinstance(gradients, Feeder):
+                    gradients.clears(aligner, self._setup.training.least_rows)
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
                     gradients.add_to(aligner)
-                aligner.finding = findings.get(seat[1])
                 sent[seat] = aligner.addends(gradients.withheld_loss)
         return sent
+
+    def findings(self) -> dict[int, Finding | None]:
+        """That have left the members out of this pass."""
+        return {seat[1]: aligner.finding for aligner, _, seat in self._members}
 
     def fits(self, seats: Container[Seat]) -> dict[int, Fit | None]:
         """Of the sites that are due to measure one. A pooled cell has none."""
@@ -119,8 +123,7 @@ class Members:
         for aligner, feeder, seat in self._members:
             if seat in seats and isinstance(feeder, Feeder) and (number := aligner.fit_due()) is not None:
                 with random_state_kept():
-                    found = task_fit(feeder.gradients, self._model, least_rows, (number, seat[1]))
-                fits[seat[1]] = found and replace(found, visit=number)
+                    fits[seat[1]] = feeder.fit(number, least_rows)
         return fits
 
     def apply(self, totals: Sequence[bytes], progress: float) -> None:

@@ -2,7 +2,8 @@
 
 A large loss is no evidence: a site may be noisy, or know what no other does. Its targets must be the model's own
 outputs with another sign or unit, or depend on nothing in its rows while other sites' do. Nothing is remembered, so a
-site is back as soon as that ends. See journal/bad-sites.md.
+site is back as soon as that ends. Rows that are only not learned yet look like the second kind, and
+`passes.source.private_trial` brings their site back. See journal/bad-sites.md.
 """
 
 import math
@@ -79,6 +80,7 @@ class _Usual(NamedTuple):
     dependence: float  # for each row, as is the next
     of_features: float
     visit: int
+    gain: float  # the share of the constant's loss that the model saves
 
 
 def columns_of(shape: tuple[int, ...]) -> NDArray[np.int64]:
@@ -143,6 +145,7 @@ def _usual(fits: Collection[Fit]) -> _Usual:
         of_most([fit.dependence / fit.rows for fit in fits if fit.dependence > SURE]),
         of_most([fit.of_features / fit.rows for fit in fits if fit.of_features > SURE]),
         mode(fit.visit for fit in fits),
+        median_low(1 - fit.loss / fit.constant for fit in fits),
     )
 
 
@@ -153,7 +156,8 @@ def _finding(fit: Fit, usual: _Usual) -> Finding | None:
         is_ignored &= not fit.rows * usual.dependence < 2 * SURE  # so few rows can hide a dependence by chance
         would_show = fit.rows * usual.dependence > PLAINLY and fit.slope < SURE * fit.error
         is_by_heart = fit.fails_unseen and fit.of_features < SURE and fit.rows * usual.of_features > PLAINLY
-        if is_by_heart or (fit.dependence < SURE and (would_show or (is_ignored and loss > MORE_LOSS))):
+        is_random = fit.dependence < SURE and (would_show or (is_ignored and loss > MORE_LOSS))
+        if is_by_heart or (is_random and _pulls_against(fit, usual)):
             return Finding("unrelated", loss)
     if fit.classes or fit.visit != usual.visit or not slope * fit.reverse > AS_CLOSELY * usual.reverse:
         return None
@@ -161,6 +165,15 @@ def _finding(fit: Fit, usual: _Usual) -> Finding | None:
         return Finding("sign", loss, slope)
     is_scaled = slope - doubt > OTHER_UNIT or 0 < slope < 1 / OTHER_UNIT - doubt
     return Finding("unit", loss, slope) if loss > LOSS_OF_UNIT and is_scaled else None
+
+
+def _pulls_against(fit: Fit, usual: _Usual) -> bool:
+    """Whether the answers that suit the other sites are wrong here, so that this one's gradients undo theirs.
+
+    Guesses cost at least as much on shuffled rows as they save on sound ones. A model that tells the site's rows from
+    the others' falls back to the constant instead, and can go on to learn them.
+    """
+    return fit.loss / fit.constant - 1 > AS_CLOSELY * usual.gain
 
 
 def _classes(fit: Fit) -> int:
@@ -188,5 +201,5 @@ def _sound(fits: Mapping[Site, Fit | None]) -> dict[Site, Fit]:
         site: fit
         for site, fit in fits.items()
         if fit and math.isfinite(sum(astuple(fit)[:-2]))
-        if min(fit.rows, fit.loss) > 0 and fit.error >= 0 and (fit.slope > 0) == (fit.reverse > 0)
+        if min(fit.rows, fit.loss, fit.constant) > 0 and fit.error >= 0 and (fit.slope > 0) == (fit.reverse > 0)
     }

@@ -1,13 +1,18 @@
-"""Gives an aligner the gradients of a site's rows, one round at a time."""
+"""Gives an aligner the gradients of a site's rows, one round at a time, and measures how the model fits them."""
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
+from msgspec.structs import replace
+
 from skerry.data.batches import row_count
 from skerry.data.sifting import Drawn, shuffled_draws
 from skerry.learning.gradient_mean import UNSOUND
+from skerry.merge.align.contradiction import Fit
 from skerry.passes.sketched.aligner import Aligner
+from skerry.passes.source.fit import task_fit
+from skerry.passes.source.private_trial import PrivateTrial
 from skerry.passes.source.task_gradients import TaskGradients
 
 
@@ -15,6 +20,18 @@ class Feeder:
     def __init__(self, gradients: TaskGradients) -> None:
         self.gradients, self._rows = gradients, 0
         self._batches: Iterator[tuple[Drawn, Any]] | None = None
+        self._trial = PrivateTrial(gradients)
+
+    def clears(self, aligner: Aligner, least_rows: int) -> bool:
+        """Before `add_to`. Drops the aligner's finding if a private trial refutes it."""
+        if is_cleared := self._trial.clears(aligner.finding, least_rows):
+            aligner.finding = None
+        return is_cleared
+
+    def fit(self, number: int, least_rows: int) -> Fit | None:
+        gradients = self.gradients
+        found = task_fit(gradients, gradients.model, least_rows, (number, gradients.site.index))
+        return self._trial.added_to(found and replace(found, visit=number))
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
         """This round's gradients: one batch, and more while the aligner wants them and there is time."""

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -11,16 +12,42 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.nn import functional
 
-from skerry.data.batches import for_model
+from skerry.data.batches import for_model, row_count
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves, with_leaves
+from skerry.data.sifting import Drawn
 from skerry.merge.align.contradiction import Fit, columns_of
+from skerry.passes.source.rows import draws
+from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import evaluating
 
 MOST_ROWS, MOST_COLUMNS, CLASS_BITS = 512, 1024, 1024
 ENOUGH_ROWS, ENOUGH_RARE, MOST_READ = 256, 48, 4096  # rows
 LEAST_VARYING = 16  # rows. Fewer could hide a dependence, and give a row away
+
+
+def task_fit(
+    gradients: TaskGradients,
+    model: nn.Module,
+    least_rows: int,
+    seed: tuple[int, int],
+    batch_rows: int = 0,
+    chances: Tensor | None = None,
+    enough_rows: int = ENOUGH_ROWS,
+) -> Fit | None:
+    """On rows that train, so that it shows as soon as the model begins to learn them."""
+    with tolerated(), evaluating(model), gradients.shift.applied():
+        rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
+        count = math.ceil(row_count(gradients.training_rows) / rows)
+        drawn = (each for each, _ in draws(gradients.training_rows, rows, seed, chances))
+        some = map(gradients.usable, islice(drawn, count))
+        steering = torch.from_numpy(gradients.cut.steering)
+        unseen = gradients.usable(Drawn.of(gradients.judging_rows.dataset, steering[:: len(steering) // rows + 1]))
+        return fit_of(
+            gradients.objective, model, (each for each in some if each is not None), least_rows, enough_rows, unseen
+        )
+    return None
 
 
 def fit_of(

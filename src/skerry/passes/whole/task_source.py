@@ -20,9 +20,10 @@ from skerry.errors import BadInput
 from skerry.formats.class_shares import Unrecorded
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
-from skerry.merge.align.contradiction import Fit
+from skerry.merge.align.contradiction import Finding, Fit
 from skerry.merge.align.whole.steering import Loss, Steering
-from skerry.passes.source.fit import ENOUGH_ROWS, fit_of
+from skerry.passes.source.fit import task_fit
+from skerry.passes.source.private_trial import PrivateTrial
 from skerry.passes.source.rows import draws, labels_of
 from skerry.passes.source.task_gradients import TaskGradients
 from skerry.passes.whole.choosing import Batch, Pool, is_mean_of_rows, weighted
@@ -39,28 +40,6 @@ def visit_of(steering: Steering) -> int:
     return zlib.crc32(msgspec.msgpack.encode(steering))
 
 
-def task_fit(
-    gradients: TaskGradients,
-    model: nn.Module,
-    least_rows: int,
-    seed: tuple[int, int],
-    batch_rows: int = 0,
-    chances: Tensor | None = None,
-) -> Fit | None:
-    """On rows that train, so that it shows as soon as the model begins to learn them."""
-    with tolerated(), evaluating(model), gradients.shift.applied():
-        rows = min(batch_rows, ENOUGH_ROWS) if batch_rows else gradients.batching(ENOUGH_ROWS)[1]
-        count = math.ceil(row_count(gradients.training_rows) / rows)
-        drawn = (each for each, _ in draws(gradients.training_rows, rows, seed, chances))
-        some = map(gradients.usable, islice(drawn, count))
-        steering = torch.from_numpy(gradients.cut.steering)
-        unseen = gradients.usable(Drawn.of(gradients.judging_rows.dataset, steering[:: len(steering) // rows + 1]))
-        return fit_of(
-            gradients.objective, model, (each for each in some if each is not None), least_rows, unseen=unseen
-        )
-    return None
-
-
 class TaskSource:
     """A site's rows, for a `Member`."""
 
@@ -75,6 +54,8 @@ class TaskSource:
         self._labels: Tensor | None = None
         self._batch_rows, self._visit, self._progress = 0, 0, 0.0
         self._compared: list[Any] = []
+        self._trial = PrivateTrial(gradients)
+        self._finding: Finding | None = None
 
     @property
     def classes(self) -> dict[int, int]:
@@ -105,6 +86,7 @@ class TaskSource:
             return 0
         count, self._batch_rows = gradients.batching(rows)
         self._visit, self._progress, self._compared = visit_of(steering), steering.furthest, []
+        self._finding = steering.left_out.get(self._site)
         has_worths = bool(classes) and max(classes) < len(steering.worths)
         self.shift.is_drawn = has_worths
         self._chosen = self._chosen if has_worths == (self._chances is not None) else []
@@ -174,7 +156,8 @@ class TaskSource:
     def fit(self, least_rows: int) -> Fit | None:
         seed = self._visit, self._site
         found = task_fit(self._gradients, self._model, least_rows, seed, self._batch_rows, self._chances)
-        return found and replace(found, visit=self._visit)
+        self._trial.clears(self._finding, least_rows, self._chances)
+        return self._trial.added_to(found and replace(found, visit=self._visit))
 
     def some_rows(self) -> Any:
         """A batch for the model, of the same rows each time."""

@@ -16,7 +16,6 @@ from skerry.merge.align.dialogue import Again, Begin, End, Errand, Load, Offer, 
 from skerry.passes.sketched.aligner import Aligner
 from skerry.passes.sketched.feeder import Feeder
 from skerry.passes.source.task_gradients import TaskGradients
-from skerry.passes.whole.task_source import task_fit
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
@@ -118,14 +117,17 @@ class Follower:
                 )
         if order.wanted and gradients and not aligner.done:
             self._feeder = self._feeder or Feeder(gradients)
+            if aligner.finding:
+                with trainee.model.register_forward_hook(_Hook(self._report)):
+                    if self._feeder.clears(aligner, plan.training.least_rows):
+                        self._fit = None  # which ends the daemon's finding too
             self._feeder.add_to(aligner, _timer(schedule.gradient_s))
             offer.addends = aligner.addends(gradients.withheld_loss)
             offer.has_failed = not offer.addends
             if not isinstance(order, Again):
                 self._count(aligner.finding)
             if offer.addends and (number := aligner.fit_due()) is not None:
-                found = task_fit(gradients, trainee.model, plan.training.least_rows, (number, self._bundle.index))
-                self._fit = found and replace(found, visit=number)
+                self._fit = self._feeder.fit(number, plan.training.least_rows)
             offer.fit = self._fit
         return replace(offer, done=aligner.done, report=aligner.report())
 
