@@ -753,3 +753,5 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Kept rows brought back what was refused, dropped, deleted or retired](bug-155-kept-rows.md)
 - [A test of two desks failed now and then](bug-173-unsteady-tests.md)
 - [A refresh did without what only steps show](bug-refresh-takes-no-step.md)
+- [Orders went by a wrong clock, and the tools forgot them](bug-orders-of-0-15.md)
+- [A class or a site outside the average was missing from the next run's record](bug-record-omits-those-outside-the-average.md)

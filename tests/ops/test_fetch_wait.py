@@ -9,8 +9,10 @@ from msgspec import Struct
 from simulator.loop import Process, Timeline
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import Bundle
+from skerry.formats.orders import Extend, Order, Pause
 from skerry.net.transport import Unreachable
 from skerry.ops import fetch, fetch_wait
+from skerry.ops.orders import note_orders
 from tests.ops.test_fetch_order import Summary
 from tests.ops.test_pinning import pass_time  # noqa: F401
 from tests.trainer.sites import PATIENCE_S
@@ -96,6 +98,12 @@ OUTAGES = {
 @pytest.mark.parametrize("outage", OUTAGES)
 def test_no_outage_that_passes_ends_the_wait(overdue, outage):
     assert overdue(OUTAGES[outage]) == "final"
+
+
+@pytest.mark.parametrize("deeds", [[Pause(0, 1)], [Extend(50_000)]], ids=["pause", "extend"])
+def test_nor_does_one_before_a_deadline_that_orders_have_moved(project, overdue, deeds):
+    note_orders(Bundle.open(project.observer), [Order(deed, b"", b"") for deed in deeds])
+    assert overdue(lambda _, at_s: at_s < 40_000) == "final"
 
 
 def test_a_download_that_is_cut_off_goes_on(overdue):

@@ -29,7 +29,7 @@ def fleet(project, monkeypatch):
         if isinstance(request, Trade):
             held |= {order.id: order for order in request.orders}
             return Trade(tuple(held), tuple(held.values()))
-        return FinishReply(plan.cutoff_s, fleet.says["since_start_s"], **fleet.says)
+        return FinishReply(plan.cutoff_s, **{"elapsed_s": fleet.says["since_start_s"]} | fleet.says)
 
     monkeypatch.setattr("skerry.ops.orders.observing", lambda *_, **__: nullcontext(SimpleNamespace(ask=ask)))
     fleet.deeds = lambda: {order.deed for held in orders.values() for order in held.values()}
@@ -82,6 +82,19 @@ def test_finish_ends_a_pause(project, fleet):
     skerry("pause", project.observer)
     skerry("finish", project.observer)
     assert not Terms.of(fleet.deeds()).is_paused
+
+
+@pytest.mark.parametrize("command", ["resume", "finish"])
+def test_a_pause_does_not_end_by_a_clock_that_no_cell_has_agreed_on(project, fleet, command):
+    skerry("pause", project.observer)
+    [paused], fleet.says = fleet.deeds(), {"since_start_s": 86_400.0, "elapsed_s": None}
+    assert "has met its cell yet" in skerry(command, project.observer, status=1) and fleet.deeds() == {paused}
+
+
+def test_finish_counts_the_time_of_the_passes_that_an_extension_has_bought(project, fleet):
+    before_s = skerry_json("finish", project.observer)["merge_s"]
+    skerry("extend", project.observer, "--by", "1 h", "--budget", "1 GB")
+    assert before_s + 3000 < skerry_json("finish", project.observer)["merge_s"] < fleet.plan.duration_s + 3600
 
 
 def test_real_nodes_pause_resume_and_are_verified_against_their_extension(project, tmp_path):

@@ -16,6 +16,7 @@ from skerry.daemon.learner import FolderLearner
 from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
 from skerry.formats.lineage import Form
+from skerry.formats.manifest import average_manifest
 from skerry.ops.salvage import plan_salvage
 from skerry.passes.source.task_gradients import TaskGradients
 from skerry.planning.gossip import gossip_bytes
@@ -24,6 +25,7 @@ from skerry.tensors.scales import fold
 from skerry.trainer.aligning.judging import judge
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
+from skerry.verify.signoff import has_shaped
 from skerry.verify.use import notes
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_pinning import edit, pass_time, start_node  # noqa: F401
@@ -83,6 +85,14 @@ def test_a_site_is_left_out_only_by_name(project):
     assert "the stuck run has hill" in salvage(project, status=2)
     salvage(project, "--without", "hill", "--without", "east")
     assert [site.name for site in project.bundle("north").plan.sites] == ["north", "south", "west", "dale"]
+
+
+def test_nobody_is_told_that_a_site_which_was_left_out_has_not_shaped_a_salvage(project):
+    add_sites(project, "hill")
+    project.provision()
+    salvage(project, "--without", "hill")
+    manifest = average_manifest(project.bundle("north").plan, [], "")
+    assert [has_shaped(manifest, site).answer for site in ("hill", "nowhere")] == ["could not check", "no"]
 
 
 def test_provision_mends_a_salvage_and_never_puts_the_stuck_run_back(project):

@@ -2,8 +2,11 @@
 
 import pytest
 
+from simulator.faults import Trouble
+from simulator.fleet import simulate
 from simulator.orders import give, pause, resume
-from simulator.plans import HOUR_S, planned_passes
+from simulator.plans import HOUR_S, Setting, planned_passes
+from skerry.cell.order_log import OrderLog
 from skerry.formats.orders import Pause, Resume
 from tests.simulator.telling import DAY_S, contributors, status, story
 
@@ -91,6 +94,20 @@ def test_a_site_that_is_cut_off_when_the_pause_ends_hears_of_that_later():
         assert status(fleet, 6).is_paused and not status(fleet, 5).is_paused
         heal()
         assert 6 in contributors(fleet)
+
+
+def test_a_site_that_never_hears_of_the_end_of_a_pause_gets_the_model_from_those_that_have_finished(monkeypatch):
+    """Sites that have gone on to their next run hand out no orders."""
+    with simulate(Setting(8, linger_s=10 * DAY_S).plan(), seed=1) as fleet:
+        fleet.run_for(60)
+        paused = pause(fleet, [0])
+        fleet.run_for(HOUR_S)
+        start = Trouble(fleet).crash(6)
+        resume(fleet, [0], paused)
+        assert fleet.run_until(lambda: len(fleet.events("finished")) == 7, DAY_S)
+        monkeypatch.setattr(OrderLog, "beyond", lambda *_: ())
+        start()
+        assert fleet.run_until(lambda: fleet.events("finished", 6), HOUR_S)
 
 
 def test_orders_count_once_in_any_sequence():

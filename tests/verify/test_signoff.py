@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skerry.formats.lineage import Inheritance
+from skerry.formats.lineage import KNOWN_ROWS, Inheritance
 from skerry.formats.manifest import Correction, Exclusion, Record, average_manifest
 from skerry.formats.plan import SitePlan
-from skerry.formats.scorecard import WithheldScores
+from skerry.formats.score import Metric
+from skerry.formats.scorecard import Line, Scorecard, Unjudged, WithheldScores
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tasks.lineage.parent import Parent
@@ -67,6 +68,15 @@ def test_a_month_adds_little_to_the_chain_of_a_large_fleet(tmp_path):
     for number in range(4):
         paths.append(month(tmp_path, f"month-{number}", sites, paths[-1]))
     assert paths[-1].stat().st_size - paths[-2].stat().st_size < 200
+
+
+def test_a_class_that_only_the_passes_taught_is_known_to_the_next_run(tmp_path):
+    """Its site missed the cutoff, so no record counts it. `verify` fails a month that cannot check a known class."""
+    lines = Line("5", 40, 96.0, 7.0, None), Line("2", 3, 0.0, 0.0, None)
+    counts = {"sites_beside_parent": 0, "sites_behind_parent": 0}
+    card = Scorecard(site_metric=Metric.named("accuracy"), classes=lines, sites=(), unjudged=Unjudged(), **counts)
+    path = month(tmp_path, "january", "abcd", scorecard=card, corrections=(Correction("", 9, 9, None, None),))
+    assert [n for n, rows in enumerate(Parent(path, LAYOUT, STATE).taught.rows) if rows >= KNOWN_ROWS] == [5]
 
 
 def test_a_damaged_model_gets_no_answer(tmp_path):

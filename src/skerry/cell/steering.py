@@ -39,7 +39,7 @@ class Steering:
         clock, peers, notice_s = self._clock, self._context.peers, self._context.plan.link.patience_s
 
         def is_due() -> bool:
-            return clock.terms.is_paused and not peers.standing.sealed
+            return clock.terms.is_paused and not (peers.standing.sealed or peers.sealed)  # the run has ended
 
         with stopping_timers(False):
             while True:

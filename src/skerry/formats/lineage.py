@@ -41,6 +41,7 @@ class Form(Struct, frozen=True, omit_defaults=True):
     keeps_rows: bool = False  # its sites kept some for the next run, as they do from 0.14.0 on
     inherits_rows: bool = False  # and went on with those of the parent's run. Recorded from 0.15.0 on
     retired: tuple[int, ...] = ()  # the classes or flags that the contract allows the model to forget
+    went_without: tuple[str, ...] = ()  # the sites that a salvage has left out, whose gossip may be in its model
     has_plain_parent: bool = False  # which does not record what it was taught, and so may know every class
 
 

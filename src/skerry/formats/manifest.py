@@ -16,6 +16,7 @@ from skerry.formats.canonical import canonical_json
 from skerry.formats.class_shares import MOST_EXACT, QUANTITIES, UNNAMED, FleetMix, decode_shares
 from skerry.formats.lineage import KNOWN_ROWS, Ancestor, Form, Taught, shapers_in
 from skerry.formats.plan import Plan
+from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.scorecard import Scorecard, WithheldScores, with_exclusions
 from skerry.formats.task_version import TaskVersion
 
@@ -196,7 +197,7 @@ def ancestry(manifest: Manifest) -> tuple[Ancestor, ...]:
     before = [frozenset[str](), *(sites for _, sites in shapers_in(chain))][-1]
     sites = {*(x.site for x in manifest.contributors), *(site for x in manifest.corrections for site in x.shaped_by)}
     sites |= {site for site, weight in (manifest.absent or {}).items() if weight}
-    excluded = {each.site for each in manifest.excluded} - sites
+    excluded = {*(each.site for each in manifest.excluded), *manifest.form.went_without} - sites
     sites, excluded = (set(), set()) if manifest.keeps_parent else (sites, excluded)
     joined, left, unsure = (tuple(sorted(each)) for each in (sites - before, before - sites, excluded))
     is_unsealed = manifest.stage == "current"
@@ -307,6 +308,12 @@ def _knowing(taught: Taught, classes: Sequence[int]) -> Taught:
     """Gossip can teach a class that no contributor has. Later runs must check that one too."""
     rows = [KNOWN_ROWS * (each in classes) for each in range(max(classes, default=-1) + 1)]
     return replace(taught, rows=tuple(map(max, zip_longest(taught.rows, rows, fillvalue=0))))
+
+
+def taught_by(manifest: Manifest) -> Taught:
+    """With the classes that its seal has judged, which sites outside the average may have taught in the passes."""
+    lines = manifest.scorecard.classes if manifest.scorecard and manifest.corrections else ()
+    return _knowing(manifest.taught, [int(x.name) for x in lines if x.name.isdecimal() and x.rows >= LEAST_CLASS_ROWS])
 
 
 def final_manifest(

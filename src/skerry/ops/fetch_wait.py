@@ -16,7 +16,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_duration
 from skerry.formats.messages import Hello, Standing
 from skerry.net.transport import Unreachable
-from skerry.ops.finish import ordered_cutoff_s
+from skerry.ops.finish import ordered_cutoff_s, ordered_deadline_s
 from skerry.waiting import now
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
@@ -31,8 +31,7 @@ IF_ALL_LEFT = (
 async def await_merge(bundle: Bundle, observer: Caller, say: Callable[[str], None]) -> str:
     """Names a site that knows the result. From the cutoff on, it asks one site at a time, ever less often."""
     plan, everyone = observer.plan, range(len(observer.plan.sites))
-    deadline_s = running_at_s = plan.start_unix_s + plan.duration_s
-    last_silence = ""
+    running_at_s, last_silence = 0.0, ""
 
     async def has_finished(site: int) -> bool | None:
         nonlocal last_silence
@@ -55,6 +54,7 @@ async def await_merge(bundle: Bundle, observer: Caller, say: Callable[[str], Non
     pause_s, longest_s = max(1.0, plan.merge.store_s / 4), max(1.0, plan.merge.linger_s / 8)
     gives_up_at = math.inf
     while not (answer := await has_finished(site := random.choice(everyone))):
+        deadline_s = plan.start_unix_s + ordered_deadline_s(bundle)
         if answer is None and time.time() > deadline_s:
             asked_at, answers = now(), await asyncio.gather(*map(has_finished, everyone))
             if True in answers:
@@ -64,11 +64,11 @@ async def await_merge(bundle: Bundle, observer: Caller, say: Callable[[str], Non
             elif asked_at >= gives_up_at:
                 raise RunFailed(f"no site answered ({last_silence}). {IF_ALL_LEFT}")
             elif gives_up_at == math.inf:
-                patience_s = LEAST_SILENCE_S + max(0, running_at_s + plan.merge.linger_s - time.time())
+                patience_s = LEAST_SILENCE_S + max(0, max(deadline_s, running_at_s) + plan.merge.linger_s - time.time())
                 gives_up_at = now() + patience_s
                 say(f"No site answers. Asking for {format_duration(patience_s)} more. {IF_ALL_LEFT}.")
-        if answer is not None:
-            running_at_s, gives_up_at = max(deadline_s, time.time()), math.inf
+        if answer is not None or time.time() <= deadline_s:
+            running_at_s, gives_up_at = time.time(), math.inf
         await asyncio.sleep(max(0, min(pause_s, longest_s, gives_up_at - now())))
         pause_s = min(1.2 * pause_s, longest_s)
     return plan.sites[site].name

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.cells import majority
 from skerry.formats.messages import FinishReply
@@ -15,6 +15,7 @@ from skerry.merge.align.visits.caller import READY_SHARE
 from skerry.ops.orders import Survey, give_order, notes_of
 from skerry.ops.steering import check_started, resume
 from skerry.planning.buffers import check_buffers_settled
+from skerry.planning.extension import added_s
 from skerry.planning.forecast import forecast
 
 log = logging.getLogger(__name__)
@@ -52,7 +53,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
     short = (cell for cell in plan.cells if len(fleet.replies.keys() & cell) < majority(len(cell)))
     awaited = tuple(plan.sites[site].name for cell in short for site in cell if site not in fleet.replies)
     is_aligning = any(reply.aligning for reply in fleet.replies.values())
-    merge_s = None if awaited else _merge_s(plan, quick=end.quick, is_aligning=is_aligning)
+    merge_s = None if awaited else _merge_s(plan, fleet.terms, quick=end.quick, is_aligning=is_aligning)
     return Ordered(
         end.cutoff_s, fleet.elapsed_s, end.cutoff_s < fleet.cutoff_s, given.told, end.quick, merge_s, awaited
     )
@@ -61,8 +62,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
 def _end(bundle: Bundle, fleet: Survey, *, quick: bool, anyway: bool, gives_up: bool) -> End:
     """The new cutoff is set by the fleet's own clock. It leaves the order time to spread."""
     plan, replies = bundle.plan, fleet.replies.values()
-    if all(reply.elapsed_s is None for reply in replies) and not fleet.terms.is_paused:
-        raise RunFailed("no site took the order (none that answers has met its cell yet); try again")
+    fleet.check_timed()
     check_started(fleet)
     cutoff_s = min(fleet.cutoff_s, fleet.elapsed_s + plan.link.patience_s)
     if cutoff_s < fleet.cutoff_s:
@@ -83,10 +83,10 @@ def _end(bundle: Bundle, fleet: Survey, *, quick: bool, anyway: bool, gives_up: 
     return End(cutoff_s, quick, False, tuple(sorted(_absent(fleet.replies))) if is_holding else (), number)
 
 
-def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
+def _merge_s(plan: Plan, terms: Terms, *, quick: bool, is_aligning: bool) -> float:
     expected = forecast(plan)
     if not (quick and plan.align):
-        return expected.window_s
+        return expected.window_s + added_s(plan, terms)
     return plan.align.seal_s + (2 * plan.align.handover_s if is_aligning else expected.commit_window_s)
 
 
@@ -95,6 +95,12 @@ def ordered_cutoff_s(bundle: Bundle) -> float:
     terms = Terms.of(deeds := [order.deed for order in notes_of(bundle).orders])
     cutoff_s = min([bundle.plan.cutoff_s, *(deed.cutoff_s for deed in deeds if isinstance(deed, End))])
     return Terms(terms.pauses[: len(terms.pauses) - terms.is_paused]).since_start_s(cutoff_s)
+
+
+def ordered_deadline_s(bundle: Bundle) -> float:
+    """Likewise, but there is none while a pause has no end."""
+    terms = Terms.of(order.deed for order in notes_of(bundle).orders)
+    return terms.since_start_s(bundle.plan.duration_s + terms.by_s)
 
 
 def _absent(replies: dict[int, FinishReply]) -> set[int]:

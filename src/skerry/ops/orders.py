@@ -51,6 +51,11 @@ class Survey:
     def cutoff_s(self) -> float:
         return min(reply.cutoff_s for reply in self.replies.values())
 
+    def check_timed(self) -> None:
+        """Before an order that names a moment. A clock that no cell has agreed on may be wrong by any amount."""
+        if all(reply.elapsed_s is None for reply in self.replies.values()):
+            raise RunFailed("no site took the order (none that answers has met its cell yet); try again")
+
     @property
     def phases(self) -> set[str]:
         return {reply.phase for reply in self.replies.values()}

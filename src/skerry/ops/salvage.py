@@ -152,6 +152,9 @@ def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: Sites,
     structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
     core_values = plan.gossip.core_values or None
     is_planned = with_core_of(plan.layout, plan.gossip) == plan.layout  # early releases left the core to each site
+    form, gone = plan.layout.form, {site.name for site in plan.sites} - {site.name for site in sites}
+    if form:
+        form = replace(form, went_without=tuple(sorted({*form.went_without, *gone})))
     return dataclasses.replace(
         stuck.request,
         name=name,
@@ -160,7 +163,7 @@ def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: Sites,
         associates=associates,
         relays=len(fleet.overlay.relays) if fleet.overlay else 0,
         packet_overhead_bytes=fleet.link.packet_overhead_bytes if fleet.overlay else plan.link.packet_overhead_bytes,
-        layout=replace(plan.layout, structure=structure),
+        layout=replace(plan.layout, structure=structure, form=form),
         least_rows=plan.training.least_rows,
         standardize=plan.training.standardize,
         gossip_method="none",

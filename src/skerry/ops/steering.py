@@ -75,4 +75,5 @@ def _last_pause(fleet: Survey) -> Pause:
 
 
 def _soon_s(plan: Plan, fleet: Survey) -> float:
+    fleet.check_timed()
     return max(0.0, fleet.since_start_s) + plan.link.patience_s

@@ -16,7 +16,7 @@ from safetensors.numpy import load_file
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout
 from skerry.formats.lineage import Added, Ancestor, Form, Taught
-from skerry.formats.manifest import ancestry
+from skerry.formats.manifest import ancestry, taught_by
 from skerry.formats.structure import SCALES_PREFIX, Scaling
 from skerry.tasks.lineage.fingerprint import made_up_state
 from skerry.tensors.files import read_manifest
@@ -37,7 +37,7 @@ class Parent:
             raise BadInput(f"init_from: cannot read {path} as a safetensors file ({error}). Check the path.") from error
         manifest = read_manifest(path)
         self.name, self.scales = (manifest.run, manifest.scales) if manifest else (path.name, Scales())
-        self.form, self.taught = (manifest.form, manifest.taught) if manifest else (Form(), Taught())
+        self.form, self.taught = (manifest.form, taught_by(manifest)) if manifest else (Form(), Taught())
         self.ancestors = ancestry(manifest) if manifest else (Ancestor(path.name, gap=NO_MANIFEST),)
         self.scales = self.form.idle_scales | self.scales
         self.has_classes = bool(manifest and manifest.scorecard and manifest.scorecard.classes)
