@@ -23,6 +23,11 @@ Against the average, the held-out rows' favourite then ships and the other file 
 
 Withheld rows that lack the classes for which a model is wanted have [flattered it by 26 points](one-verdict.md#a-site-that-only-gossiped). So they may turn a slight loss, but never make a ranking undecided.
 
+## A frost that nobody withheld
+
+A small site withholds two short blocks, so two days of frost often lie between them. Classes had the rows that trained to show that, and quantities had nothing. Each site now scores up to 2,048 of this month's training rows too.
+A lower error there proves little, since a model may know them by heart. But that cannot make the *other* model err more on them than on withheld rows. So they count only if it does, by the 10% that `verify` allows.
+
 ## Silent sites
 
 A silent site that finished the passes has nothing to lose by the correction, and everything by the parent. Asking the parent's lead to cover every silent site would ship a model that is 5 points worse whenever a twentieth of the fleet is down.

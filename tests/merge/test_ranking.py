@@ -48,14 +48,14 @@ def sums_of(rows, rival, chosen=None):
     return Summing(0, ROWS, len(targets), kind, chosen).sums(tried)
 
 
-def answer(rival, withheld, heldout=None, months=(), trained=(), chosen=None):
+def answer(rival, withheld, heldout=None, months=(), trained=(), fitted=None, chosen=None):
     def of(rows):
         return sums_of(rows, rival, chosen)
 
     new, old = (Hits((128, 128, 8), (120, 120, each)) for each in trained or (0, 0))
     hits = (new, old, old) if rival == "average" else (new, new, old)
     sums = replace(of(withheld), heldout=heldout and of(heldout), months=tuple(map(of, months)), trained=hits)
-    found = hearing(sums, chosen, [Standing(ROWS, True, True)])
+    found = hearing(replace(sums, fitted=fitted and of(fitted)), chosen, [Standing(ROWS, True, True)])
     if rival == "average":
         return UNDECIDED if found.verdict.undecided else BETTER if found.verdict.ships else WORSE
     assert not (found.on_parent.undecided and found.on_parent.is_kept), "no doubt throws a run's work away"
@@ -70,6 +70,8 @@ CASES = {
     "a frost, and then a mild week": (BETTER, A_FROST, A_HAIR),
     "a frost, and then a noisy week": (BETTER, A_FROST, quantities([9.02], [9])),
     "a forgotten frost, and then a mild week": (WORSE, quantities([MILD, FROST], [MILD]), quantities([0.51], [0.52])),
+    "a frost that nobody withheld": (BETTER, A_HAIR, A_HAIR, (), (), quantities([MILD], [MILD] * 49 + [FROST])),
+    "rows that are known by heart": (WORSE, A_HAIR, A_HAIR, (), (), quantities([0.1], [MILD])),
     "a hair against a larger hair": (WORSE, quantities([0.51], [0.515]), quantities([0.53], [0.51])),
     "a frost against a heat wave": (UNDECIDED, A_FROST, quantities([3], [MILD])),
     "spoiled targets, which held-out rows show": (WORSE, quantities([7], [8]), quantities([5], [MILD])),

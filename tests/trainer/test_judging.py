@@ -33,7 +33,7 @@ from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
 from tests.merge import verdicts
-from tests.merge.verdicts import NAMES, Standing, improves, report, verdict
+from tests.merge.verdicts import NAMES, Standing, improves, prefers_parent, report, verdict
 from tests.validation.logs import cut_of, withholding
 
 
@@ -438,3 +438,15 @@ def test_a_flipped_site_does_not_outweigh_the_gain_of_the_sound_ones(judge, sign
     sent = map(PassRecord.counted, records, judge(sites, linear([[0.5]]), linear([[1.0]])))
     assert verdicts.judged(sums := pool(sent)).ships
     assert len(report(sums).worst) > 1 and not report(sums).unjudged.sites
+
+
+def test_a_short_frost_between_the_withheld_blocks_speaks_against_the_parent(judge):
+    def month(site, frost):
+        features = torch.randn(4000, 2, generator=torch.Generator().manual_seed(site)) * torch.tensor([1, 0])
+        features[:frost, 1] = 8  # no block lies so early
+        return Rows(features, features.sum(1, keepdim=True))
+
+    new, parent = linear([[1.02, 1]]), linear([[1.01, 0]])
+    for frost in 0, 80:
+        sums = pool(judge([month(site, frost) for site in range(4)], new, new, parent=parent))
+        assert report(sums).parent > report(sums).final and prefers_parent(sums, None) == (not frost)

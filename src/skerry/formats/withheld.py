@@ -156,6 +156,7 @@ class Withheld(Struct, frozen=True, array_like=True):
     rivals: "tuple[Withheld, ...]" = ()  # the sums of sites that take the targets for another kind, or might
     months: "tuple[Withheld, ...]" = ()  # where sites have kept rows: the sums of this month's, and of the earlier ones
     trained: tuple[Hits, ...] = ()  # the three models', on a few rows of each class that have trained in this run
+    fitted: "Withheld | None" = None  # of quantities, beside a parent: the sums of some of this month's training rows
 
     def __add__(self, other: "Withheld") -> "Withheld":
         """Each kind of targets is summed apart. The one that counts has targets that vary, and then the most weight."""
@@ -213,6 +214,7 @@ class Withheld(Struct, frozen=True, array_like=True):
             self.gaps + other.gaps,
             months=tuple(map(add, self.months, other.months)) or self.months or other.months,
             trained=tuple(map(add, self.trained, other.trained)) or self.trained or other.trained,
+            fitted=_either(self.fitted, other.fitted),
         )
 
     @property
@@ -238,9 +240,8 @@ class Withheld(Struct, frozen=True, array_like=True):
     @property
     def beside_parent(self) -> "Withheld | None":
         """The sums of the sites that have scored the parent too."""
-        return (
-            replace(self, by_site=(), heldout=None, gaps=(), months=(), trained=()) if self.parent else self.with_parent
-        )
+        alone = replace(self, by_site=(), heldout=None, gaps=(), months=(), trained=(), fitted=None)
+        return alone if self.parent else self.with_parent
 
     @property
     def has_judged(self) -> bool:
@@ -280,6 +281,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         sites = tuple(each.without_candidate() for each in self.by_site)
         months, trained = tuple(each.without_candidate() for each in self.months), self.trained[1:2] + self.trained[1:]
         nested = replace(self, heldout=heldout, with_parent=with_parent, vote=Vote(), months=months, trained=trained)
+        nested = replace(nested, fitted=self.fitted and self.fitted.without_candidate())
         return replace(nested, final=average, average=average, parent=parent, by_site=sites, lead=Paired())
 
     def against_parent(self) -> "Withheld":
@@ -289,7 +291,9 @@ class Withheld(Struct, frozen=True, array_like=True):
         if self.stands_in or not ((some := self.beside_parent) and some.parent):
             return Withheld(self.weight, self.sites, heldout=heldout, trained=trained)
         lead = some.parent.loss_excess or some.lead_over(some.parent, Metric.named("r2"))  # errors, or points of R²
-        some = replace(some, average=some.parent, lead=lead, vote=Vote())
+        some = replace(
+            some, average=some.parent, lead=lead, vote=Vote(), fitted=self.fitted and self.fitted.against_parent()
+        )
         return replace(some, heldout=heldout, months=months, trained=trained)
 
     def with_parent_final(self) -> "Withheld":

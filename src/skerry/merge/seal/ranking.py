@@ -4,7 +4,7 @@ A clear difference in the headline decides: first on the sites' held-out rows, i
 classes, then on their withheld ones. Where neither is clear, a paired test on errors and loss decides.
 
 The loser may then appeal to what those rows lack: a frost among the withheld rows, this month's rows without the kept
-ones, or a class that only it has learned. The appeal wins if that costs little on any set of rows. If both sides have
+ones, or what it alone has learned. The appeal wins if that costs little on any set of rows. If both sides have
 much to lose, the ranking is undecided. `docs/seal.md` has the table, and `journal/one-ranking.md` the reasons.
 """
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from skerry.formats.hits import Hits
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import Metric
-from skerry.formats.setbacks import is_behind_parent
+from skerry.formats.setbacks import PARENT_SHARE, is_behind_parent
 from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.withheld import OF_RECALLS, Paired, Withheld
 
@@ -53,12 +53,13 @@ def rank(sums: Withheld, chosen: Metric | None) -> Ranking:
     is_ahead, is_clear = _gains(sums, heldout, chosen)
     side, judges = -1 if is_ahead else 1, [each for each in (sums, heldout) if each and each.final]  # the loser's side
     appeals = [each for each in _appeals(sums, heldout, is_ahead) if _outweighs(each, heldout, chosen, side)]
-    has_learned = _classes_learned(sums, judges, side)
-    if not (appeals or has_learned):
+    has_learned, fitted = _classes_learned(sums, judges, side), _unjudged_rows(sums, side)
+    if not (appeals or has_learned or fitted):
         return Ranking(is_ahead, is_clear)
     costs = (each for each in judges if _matters(each, chosen, -side, -TRAILING if appeals else CLEARLY))
     if not any(costs):
         return Ranking(not is_ahead, not is_ahead and _gains(sums, None, chosen) == (True, True))
+    has_learned |= bool(fitted and _matters(fitted, None, side))
     if has_learned or any(_matters(each, chosen, side) and not each.wanted for each in appeals):
         return Ranking(is_ahead, is_undecided=True)
     return Ranking(is_ahead, is_clear)
@@ -119,6 +120,22 @@ def _classes_learned(sums: Withheld, judges: list[Withheld], side: int) -> bool:
     if side < 0:
         return bool(sums.trained) and not is_learned and alone_finds(*sums.trained[1::-1])
     return is_learned or any(map(finds_more, filter(None, map(_recall_changes, judges))))
+
+
+def _unjudged_rows(sums: Withheld, side: int) -> Withheld | None:
+    """Rows of quantities that trained, if they hold something which the judges lack and only that side has learned.
+
+    Knowing them by heart lowers a model's own error there. It cannot raise the other's above that on withheld rows.
+    """
+    if not (fitted := sums.fitted):
+        return None
+    models = *(fitted.average, fitted.final)[::side], (sums.average, sums.final)[::side][0]
+    tallies = [np.array(each.tally.sums) for each in models if each and each.tally and each.tally.kind == "quantities"]
+    if len(tallies) < len(models) or len({each.shape for each in tallies}) > 1:
+        return None
+    theirs, ours, judged = (np.sqrt(each[1] / np.maximum(each[0], 1e-30)) for each in tallies)  # of each target
+    is_missed = (theirs > (1 + PARENT_SHARE) * np.maximum(ours, judged)).any()
+    return fitted if is_missed and side * _lead(fitted, None).standard_errors > CLEARLY else None
 
 
 def _measure(sums: Withheld, chosen: Metric | None) -> Metric:

@@ -46,6 +46,7 @@ from skerry.validation.reading import Indexes
 from skerry.validation.sums import Summing, Trial, folded, row_errors, vote_of
 
 OWN_PARTS = 4  # of the rows, which show how sure a task's own metric is
+MOST_FITTED = 2048  # training rows that are scored
 RIVALS = "average", "final"
 
 
@@ -96,6 +97,7 @@ class Judging:
             with tolerated():
                 training = np.setdiff1d(np.arange(gradients.own_rows), gradients.cut.untrained)
                 sums = replace(sums, trained=self._on_trained(gradients, training))
+                sums = replace(sums, fitted=self._fitted(gradients, training))
             with self.noting("months"):
                 sums = replace(sums, months=self._by_month(gradients, withheld, sums.trained) if sums.by_site else ())
         is_mixed = "parent" in self.states and row_count(gradients.data) > gradients.own_rows and not sums.months
@@ -144,6 +146,19 @@ class Judging:
                 found[name] = Hits(*(tuple(each.tolist()) for each in counts))
         is_whole = found.keys() == self.states.keys()
         return tuple(found.get(name, found["average"]) for name in MODELS) if is_whole else ()
+
+    def _fitted(self, gradients: TaskGradients, among: Indexes) -> Withheld | None:
+        """The errors on an even spread of these rows, since a short frost may lie between the withheld blocks."""
+        if gradients.objective.kind != "quantities" or not self.training.hides(len(among)):
+            return None
+        spread = torch.from_numpy(among[:: math.ceil(len(among) / MOST_FITTED)].copy())
+        rows = JudgedRows.of(Drawn.of(gradients.data, some) for some in torch.split(spread, BATCH_ROWS))
+        for name in self._each_model(gradients, rows):
+            with evaluating(self.model):
+                rows.tried[name] = Trial(math.nan, [], predictions(gradients.objective, self.model, rows.batches))
+        if not (rows.tried and self.training.hides(count := self._count(rows))):
+            return None
+        return replace(self._summing(gradients.objective)(count).sums(rows.tried), by_site=())
 
     def by_heldout(self, gradients: TaskGradients) -> Withheld:
         """For a loop that has ended, and which alone knew its withheld rows."""
