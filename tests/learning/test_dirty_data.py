@@ -149,11 +149,12 @@ def shipped(case, monkeypatch, **settings):
     try:
         setup = trials.set_up(trial)
     except BadInput as refusal:
-        ranges = eval(str(refusal).rpartition("skerry.Standardized")[2].replace("(model, ", "dict("))
+        wrapper, _, arguments = str(refusal).rpartition("return skerry.")[2].partition("(model, ")
+        ranges = eval(f"dict({arguments}")
         ranges["features"] = [
             case.widened[1] if case.widened[:1] == (at,) else x for at, x in enumerate(ranges["features"])
         ]
-        build = lambda: skerry.Standardized(build_model(), **ranges)  # noqa: E731
+        build = lambda: getattr(skerry, wrapper)(build_model(), **ranges)  # noqa: E731
         setup = trials.set_up(trial)
     with Fleet(setup) as fleet:
         train(fleet)

@@ -84,7 +84,7 @@ def test_the_observers_doctor_prints_ranges_for_rows_that_plan_cannot_read(proje
     [detail] = (each["detail"] for each in report["checks"] if each["check"] == "ranges")
     assert "Check the units at north," in detail and "3 of the 4 sites" in detail and "cover them too" in detail
     line = detail.rpartition("End build_model with: ")[2]
-    ranges = eval(line.replace("return skerry.Standardized(model, ", "dict("))
+    ranges = eval(line.replace("return skerry.clamped(model, ", "dict("))
     assert ranges["features"][0] == pytest.approx((1000, 2100), abs=150) and len(ranges["targets"]) == 1
 
     for name in SITES:

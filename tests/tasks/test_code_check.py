@@ -47,7 +47,7 @@ def described(folder, code=-9999, share=0.2, mask="x", sites=4, more="", **train
 )
 def test_a_far_code_that_reaches_a_layer_is_refused_with_its_column_and_the_remedy(tmp_path, case, column):
     with pytest.raises(
-        BadInput, match=rf"feature {column} has far values.*missing_values.*Standardized\(model, features=\["
+        BadInput, match=rf"feature {column} has far values.*missing_values.*return skerry.clamped\(model, features=\["
     ):
         described(tmp_path, **case)
 

@@ -1,12 +1,10 @@
 """A task with its own loss is refused until it has a contract. The printed one scores only what that loss asks for."""
 
-from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from skerry.errors import BadInput
 from skerry.formats.score import pooled_scores
 from skerry.formats.withheld import Scored, Withheld
 from skerry.tasks.scoring import score
@@ -261,29 +259,3 @@ def test_withheld_rows_do_not_clear_a_model_that_is_ruined_on_held_out_ones(tmp_
         trusted=False,
     )
     assert check.status == status
-
-
-@pytest.mark.parametrize(
-    ("loss", "is_refused"),
-    [
-        ("F.mse_loss(outputs / RATED, targets / RATED)", True),
-        ("F.mse_loss(outputs * (targets > 0), targets * (targets > 0))", True),
-        ("F.mse_loss(outputs * torch.tensor([1, 0.5]), targets * torch.tensor([1, 0.5]))", False),
-        ("F.mse_loss(outputs[:, 0], targets[:, 0]) + F.mse_loss(outputs[:, 1] / 3600, targets[:, 1] / 3600)", True),
-        ("F.mse_loss(outputs[:, 1], targets[:, 1]) + 1e-3 * F.mse_loss(outputs[:, 0], targets[:, 0])", False),
-        ("F.huber_loss(outputs[:, 0], targets[:, 0])", False),
-        ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets)).mean()", False),
-    ],
-)
-def test_a_constant_in_raw_units_is_refused_in_a_loss_that_gets_standardised_targets(tmp_path, loss, is_refused):
-    text = f"""
-        CONTRACT = skerry.Contract(skerry.Other())
-        RATED = torch.tensor([25.0, 3600])
-        Y = RATED * (0.5 + 0.1 * X[:, :2])
-        def build_model(): return skerry.Standardized(nn.Linear(4, 2), features=4, targets=2)
-        def loss(model, batch):
-            outputs, targets = model(batch[0]), batch[1]
-            return {loss}
-    """
-    with pytest.raises(BadInput, match="constant in the targets' units") if is_refused else nullcontext():
-        trained(task_with(tmp_path, text), steps=1)

@@ -81,16 +81,6 @@ def fed_back(m, x):
     return torch.stack([first, m.out(m.cell(first, state))], 1)
 
 
-def variational(m, x):
-    return m.decode(m.encode(x.flatten(1))[:, :8]).view(-1, 2, 3)
-
-
-def variational_loss(model, batch):
-    mean, log_variance = model.encode(batch[0].flatten(1)).chunk(2, 1)
-    rebuilt = model.decode(mean + torch.randn_like(mean) * (log_variance / 2).exp()).view(-1, 2, 3)
-    return F.mse_loss(rebuilt, batch[1]) + 1e-3 * (mean.square() + log_variance.exp() - log_variance).mean()
-
-
 def under_autocast(m, x):
     with torch.autocast("cpu", torch.bfloat16):
         return m.rest(x).float()
@@ -112,7 +102,7 @@ ACCEPTED = {
         "build_model": lambda: Net(lambda m, x: m.a((x - MEAN) / SPREAD) * SPREAD + MEAN, a=mlp()),
         "loss": of_errors(lambda out, y: ((out - y) / SPREAD).square().mean()),
     },
-    "torch's absolute error, by SGD": {"loss": nn.L1Loss(), "build_optimizer": by_sgd},
+    "the default loss, by SGD": {"build_optimizer": by_sgd},
     "a loss that allows for the units, by SGD": {
         "loss": of_errors(lambda out, y: ((out - y) / SPREAD).square().mean()),
         "build_optimizer": by_sgd,
@@ -125,13 +115,6 @@ REFUSED = {
     "a norm across the signals": {"build_model": lambda: mlp(nn.LayerNorm([6, 3]))},
     "one network for all signals": {"build_model": lambda: Net(lambda m, x: m.a(x.mT).mT, a=L(6, 2))},
     "autocast": {"build_model": lambda: Net(under_autocast, rest=mlp())},  # 690 ± 6 V has steps of 4 in bfloat16
-    "a loss that sees only the largest unit": {"loss": of_errors(F.mse_loss)},
-    "its root, by SGD": {"loss": of_errors(lambda out, y: F.mse_loss(out, y).sqrt()), "build_optimizer": by_sgd},
-    "variational": {
-        "build_model": lambda: Net(variational, encode=L(18, 16), decode=L(8, 6)),
-        "loss": variational_loss,
-        "CONTRACT": OTHER,
-    },
 }
 
 
@@ -145,8 +128,22 @@ def test_any_other_is_refused_and_trains_with_the_printed_line(name):
     assert worst_r2(shipped(*planned(**mended(**REFUSED[name])))) > 0.95
 
 
+@pytest.mark.parametrize("loss", [F.mse_loss, F.l1_loss, lambda out, y: F.mse_loss(out, y).sqrt()])
+@pytest.mark.parametrize("build", [mlp, lambda: skerry.Standardized(mlp(), RANGES, RANGES)], ids=["plain", "wrapped"])
+def test_a_loss_that_sees_only_the_largest_unit_is_refused_and_trains_with_the_printed_spreads(loss, build):
+    hooks = {"build_model": build, "build_optimizer": by_sgd}
+    with pytest.raises(BadInput, match="unlike units") as refusal:
+        planned(**hooks, loss=of_errors(loss) if loss is F.mse_loss or "lambda" in str(loss) else loss)
+    spreads = eval(str(refusal.value).rpartition(" by ")[2])
+    assert worst_r2(shipped(*planned(**hooks, loss=of_errors(lambda out, y: loss(out / spreads, y / spreads))))) > 0.95
+
+
 @pytest.mark.parametrize("ranges", [3, RANGES], ids=["counts", "ranges"])
-@pytest.mark.parametrize("hooks", [{}, {"loss": of_errors(F.mse_loss)}], ids=["default loss", "own loss"])
+@pytest.mark.parametrize(
+    "hooks",
+    [{}, {"loss": of_errors(lambda out, y: F.mse_loss(out / SPREAD, y / SPREAD))}],
+    ids=["default loss", "own loss"],
+)
 def test_a_bfloat16_model_can_be_standardized(ranges, hooks):
     built = planned(build_model=lambda: skerry.Standardized(mlp().bfloat16(), ranges, ranges), **hooks)
     assert worst_r2(shipped(*built)) > 0.95
@@ -303,10 +300,10 @@ def test_a_site_in_another_unit_sets_no_scale_and_is_refused_alone(ranges, units
 
 def test_the_sites_ranges_show_no_reading_and_pool_to_a_line_without_the_far_site():
     task = task_of(site_data=in_units(1000, 1), CONTRACT=QUANTITIES)
-    found = [ranges_in(task.meaning, sampled(task.site_data(site)), 16) for site in SITES]
+    found = [ranges_in(mlp(), task.meaning, sampled(task.site_data(site)), 16) for site in SITES]
     assert found[1].features.ranges == tuple(wide := [(1, 15), (900, 1900), (676, 704)])
     ranges, far = pooled(found)
-    assert far == [0] and f"Standardized(model, features={wide}, targets={wide})" in line_for(ranges)
+    assert far == [0] and f"clamped(model, features={wide}, targets=[(" in line_for(ranges)
 
 
 def test_ranges_that_miss_most_of_a_column_are_refused_where_the_rows_can_be_read():
@@ -315,16 +312,16 @@ def test_ranges_that_miss_most_of_a_column_are_refused_where_the_rows_can_be_rea
 
 
 def squares(model, x, y):
-    return (model(x) - y).square().mean((1, 2))
+    return ((model(x) - y) / SPREAD).square().mean((1, 2))
 
 
 WEIGHTS = torch.arange(2000.0) % 50 + 10
 THIRDS = {
     "weights last": (lambda x, y: (x, y, WEIGHTS), lambda m, b: (squares(m, b[0], b[1]) * b[2]).mean() / 35),
-    "a mask last": (lambda x, y: (x, y, WEIGHTS > 20), lambda m, b: F.mse_loss(m(b[0])[b[2]], b[1][b[2]])),
+    "a mask last": (lambda x, y: (x, y, WEIGHTS > 20), lambda m, b: squares(m, b[0], b[1])[b[2]].mean()),
     "a mask on both": (
         lambda x, y: (x, y, (WEIGHTS > 20).float().view(-1, 1, 1)),
-        lambda m, b: F.mse_loss(m(b[0]) * b[2], b[1] * b[2]),
+        lambda m, b: F.mse_loss(m(b[0]) * b[2] / SPREAD, b[1] * b[2] / SPREAD),
     ),
     "targets last": (lambda x, y: (x, WEIGHTS, y), lambda m, b: (squares(m, b[0], b[2]) * b[1]).mean() / 35),
 }
@@ -341,7 +338,7 @@ def with_a_third(name, **contract):
 
 
 @pytest.mark.parametrize("name", THIRDS)
-def test_the_wrapper_standardises_the_targets_wherever_they_stand(name):
+def test_the_wrapper_measures_the_targets_wherever_they_stand(name):
     built = with_a_third(name, split=lambda batch: (batch[0], batch[2 if "targets" in name else 1]))
     assert worst_r2(shipped(*built, form=THIRDS[name][0])) > 0.95
 
@@ -349,18 +346,6 @@ def test_the_wrapper_standardises_the_targets_wherever_they_stand(name):
 def test_it_is_refused_until_the_contract_says_where_they_stand():
     with pytest.raises(BadInput, match=r"split=lambda batch: \(batch\[0\], batch\[1\]\)"):
         with_a_third("weights last")
-
-
-RATED = torch.tensor([25.0, 1700, 50])
-
-
-@pytest.mark.parametrize(
-    "loss",
-    [lambda out, y: F.mse_loss(out / RATED, y / RATED), lambda out, y: (1 / RATED * out - y / RATED).abs().mean()],
-)
-def test_a_loss_with_a_constant_in_the_targets_units_is_refused_inside_the_wrapper(loss):
-    with pytest.raises(BadInput, match="constant in the targets' units"):
-        planned(build_model=lambda: skerry.Standardized(mlp(), RANGES, RANGES), loss=of_errors(loss))
 
 
 @pytest.mark.parametrize("convert", [torch.log, lambda y: y / 1000, lambda y: (y - 1000) / 300])

@@ -15,6 +15,7 @@ from skerry.data.types import BatchTypes
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.loading import Task
 from skerry.tasks.model import describe, initial_model, layout_of, restore, state_of
+from skerry.tasks.objective import Objective
 from skerry.tensors.scales import fold, is_identity
 from skerry.verify.units import as_averaged
 from tests.tasks.test_tracing import Net
@@ -36,7 +37,11 @@ def planned(build, data=rows, **hooks):
     return initial_model(Task("task.py", module, False), 0).train()
 
 
-def train(model, loss=lambda model, x, y: F.mse_loss(model(x), y), steps=300, data=rows):
+def in_spreads(model, x, y):
+    return F.mse_loss(model(x) / y.std(0), y / y.std(0))
+
+
+def train(model, loss=in_spreads, steps=300, data=rows):
     optimizer = torch.optim.Adam(model.parameters(), 0.01)
     for step in range(steps):
         optimizer.param_groups[0]["lr"] = 0.01 * (1 - step / steps)
@@ -121,24 +126,23 @@ def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():
     def build():
         return Net(lambda m, x: m.b(m.a(x.mT)).mT, a=nn.Conv1d(4, 8, 1), b=nn.ConvTranspose1d(8, 4, 1))
 
-    model = planned(build, lambda *size: (rows(*size)[0],) * 2, loss=nn.SmoothL1Loss())
-    train(model, lambda model, x, _: nn.SmoothL1Loss()(model(x), x))
+    model = planned(build, lambda *size: (rows(*size)[0],) * 2)
+    train(model, lambda model, x, _: Objective("quantities").loss(model, [x]))
     restore(model)
     x, _ = rows(500, 999)
     assert worst_r2(model(x), x) > 0.99
 
 
 @pytest.mark.parametrize(
-    ("stated", "loss"),
+    "loss",
     [
-        (nn.MSELoss(), lambda model, x, y: ((y - model(x)) ** 2).mean()),
-        (nn.L1Loss(), lambda model, x, y: (model(x) - y).abs().sum(1).mean()),
-        (None, lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean()),
+        lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).abs().sum(1).mean(),
+        lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean(),
     ],
 )
-def test_a_loop_may_write_the_tasks_loss_by_hand_and_that_may_allow_for_the_units_itself(stated, loss):
+def test_a_loss_may_allow_for_the_units_itself(loss):
     hooks = {
-        "loss": stated or (lambda model, batch: loss(model, *batch)),
+        "loss": lambda model, batch: loss(model, *batch),
         "CONTRACT": skerry.Contract(skerry.Quantities()),
     }
     model, (x, y) = train(planned(mlp, **hooks), loss), rows(500, 999)
@@ -179,7 +183,7 @@ def test_a_frozen_teacher_reads_in_its_students_units():
 def test_a_compiled_model_trains_on_raw_readings_without_a_break_in_its_graph():
     model = planned(mlp)
     compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
-    train(model, lambda _, x, y: F.mse_loss(compiled(x), y))
+    train(model, lambda _, x, y: in_spreads(compiled, x, y))
     x, y = rows(500, 999)
     assert worst_r2(model(x), y) > 0.97
 

@@ -35,6 +35,7 @@ def site_data(site):
 """
 CLASSES = "x, x[:, :3].argmax(1)"
 RAW_QUANTITIES = "690 + 9 * x, torch.tensor([1500, 50, 0.1]) * (4 + x[:, :3] + 0.3 * x[:, 3:] ** 3)"
+EVEN_QUANTITIES = RAW_QUANTITIES.replace("50, 0.1", "1200, 900")
 
 
 @pytest.fixture
@@ -256,8 +257,8 @@ def by(loss):
     [
         *((CLASSES, each) for each in (plain, scaled, in_bfloat16, validating, by_the_run)),
         (RAW_QUANTITIES, by_the_run),
-        (RAW_QUANTITIES, by(lambda model, batch: mse_loss(model(batch[0]), batch[1]))),
-        (RAW_QUANTITIES, by(lambda model, batch: (model(batch[0]) - batch[1]).square().mean())),
+        (EVEN_QUANTITIES, by(lambda model, batch: mse_loss(model(batch[0]), batch[1]))),
+        (EVEN_QUANTITIES, by(lambda model, batch: (model(batch[0]) - batch[1]).square().mean())),
     ],
 )
 def test_a_loop_that_descends_the_tasks_loss_passes_a_check_that_changes_no_weight(lone, rows, backward):
@@ -267,6 +268,21 @@ def test_a_loop_that_descends_the_tasks_loss_passes_a_check_that_changes_no_weig
     site.wipe()
     train(site, backward=backward, steps=120, loss="task")
     torch.testing.assert_close(checked, site.last().weights, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("align", [True, False])
+def test_a_squared_error_by_hand_that_would_lose_the_small_targets_is_refused(lone, align):
+    with pytest.raises(BadInput, match=r"another loss than the task's.*run.loss\(batch\)"):
+        train(lone(RAW_QUANTITIES, align=align), backward=by(lambda model, batch: mse_loss(model(batch[0]), batch[1])))
+
+
+def test_a_loop_must_train_the_model_with_its_clamp(lone, monkeypatch):
+    site = lone(more="import skerry\nplain = build_model\ndef build_model(): return skerry.clamped(plain(), [(-4, 4)])")
+    with pytest.raises(BadInput, match="would miss the clamp"):
+        train(site, backward=lambda run, model, batch: plain(run, model.forward, batch))
+    monkeypatch.setattr(site.task, "build_model", site.task._module.plain)
+    with pytest.raises(BadInput, match="Build it with the task's build_model"):
+        train(site)
 
 
 def pinball(model, batch):
@@ -296,11 +312,11 @@ def test_another_loss_is_refused_and_the_passes_use_it_once_it_is_stated(lone, t
         shutil.rmtree(tmp_path / "sites")
         more = f"from {__name__} import OTHER_LOSSES\nloss = OTHER_LOSSES[{name!r}][1]\n" + stating("Other()")
         site = lone(rows, more)
-    if name == "absolute errors":  # whose units the task's squared error would take out wrongly
-        with pytest.raises(BadInput, match=r"unlike units.*nn.L1Loss\(\)"):
+    if name == "absolute errors":  # which would lose the small targets
+        with pytest.raises(BadInput, match="unlike units") as refusal:
             train(site, backward=by(loss), loss=loss)
-        shutil.rmtree(tmp_path / "sites")
-        site = lone(rows, "import torch\nloss = torch.nn.L1Loss()\n")
+        spreads = eval(str(refusal.value).rpartition(" by ")[2].rstrip("."))
+        loss = lambda model, batch: l1_loss(model(batch[0]) / spreads, batch[1] / spreads)  # noqa: E731
     assert site.last() is None
     run, _ = train(site, backward=by(loss), loss=loss)
     assert run._source.gradients().objective.own_loss is loss and not site.statuses[-1].problem

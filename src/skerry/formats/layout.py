@@ -49,6 +49,7 @@ class Layout(Struct, frozen=True):
     form: Form | UnsetType = UNSET  # which the manifest records for the next run. Plans up to 0.8.0 have neither
     inherited: Inheritance | UnsetType = UNSET
     zero_points: tuple[str, ...] | UnsetType = UNSET  # of quantised activations. Plans up to 0.14.0 list none
+    has_clamp: bool | UnsetType = UNSET  # which its state dict does not show. Nor do plans up to 0.14.0
 
     @property
     def own_tensors(self) -> tuple[TensorSpec, ...]:

@@ -10,6 +10,7 @@ class Columns(Struct, frozen=True, array_like=True):
     ranges: tuple[tuple[float, float], ...]
     far: tuple[int, ...] = ()  # the columns that have values far outside their range
     constant: tuple[int, ...] = ()  # those that never vary
+    wraps: bool = False  # no layer can take their scales, so they need a `Standardized`
 
 
 class SiteRanges(Struct, frozen=True, array_like=True):

@@ -49,6 +49,7 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     planned: tuple[tuple[float, ...], ...] = ()  # those that the run trains on, if they are others
     is_measured: bool = False  # on rows that `plan` could read. No plan up to 0.13.0 says so
     gain: float = 0.0  # by which the targets' units enlarge the gradient of a loss that is not one of torch's
+    raw_loss: bool = False  # a task's loss is taken on raw rows, as written. No plan up to 0.14.0 says so
 
 
 class Structure(Struct, frozen=True):

@@ -14,13 +14,13 @@ from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import accept_single_rows
 from skerry.tasks.contract import Contract, targets_last
 from skerry.tasks.objective import Loss
-from skerry.tasks.scaling.last_layers import Spreads
+from skerry.tasks.scaling.loss_scale import ATTRIBUTE, LossScale, with_gradient_times
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
 from skerry.tasks.scaling.standardized import Standardized, clamp_first_input
 from skerry.tensors.scales import is_identity
 
 # Attributes of the model, so that a deep copy has them too.
-_LAYOUT, _SCALERS, _SPREADS = "_skerry_layout", "_skerry_scalers", "_skerry_spreads"
+_LAYOUT, _SCALERS, _GETS_INNER = "_skerry_layout", "_skerry_scalers", "_skerry_loss_gets_inner"
 _HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_load_state_dict_post_hooks")
 
 
@@ -29,7 +29,8 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     vars(model)[_LAYOUT] = layout
     accept_single_rows(model)
     scalers = [(OutputScaler if each.outputs else InputScaler)(each, model) for each in layout.scalings]
-    vars(model).update({_SCALERS: scalers, _SPREADS: Spreads([x for x in scalers if isinstance(x, OutputScaler)])})
+    vars(model).update({_SCALERS: scalers, ATTRIBUTE: LossScale([x for x in scalers if isinstance(x, OutputScaler)])})
+    note_release(model, layout)
     for scaler in scalers:
         for layer in scaler.layers:
             scaler.attach(layer)
@@ -61,18 +62,23 @@ def without_planned_scales(model: nn.Module) -> Iterator[None]:
             scaler.values.copy_(values)
 
 
-def spreads_of(model: nn.Module) -> Spreads:
-    return vars(model).get(_SPREADS) or Spreads(())
+def spreads_of(model: nn.Module) -> LossScale:
+    return LossScale.of(model)
 
 
 def in_spreads(model: nn.Module) -> AbstractContextManager[None]:
-    """Meanwhile a plain loss gives its value in the targets' spreads."""
-    return spreads_of(model).counted(model)
+    """Meanwhile the default loss gives its value in the targets' spreads, if those are unlike."""
+    return LossScale.of(model).in_spreads()
 
 
-def within_standardized(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> Tensor:
-    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match."""
-    if not isinstance(model, Standardized) or targets_last(batch) is None:
+def note_release(model: nn.Module, planned: Layout) -> None:
+    if any(each.modules == ("features",) and not each.raw_loss for each in planned.scalings):
+        vars(model)[_GETS_INNER] = isinstance(model, Standardized)
+
+
+def as_planned(loss: Loss, contract: Contract, model: nn.Module, batch: Any) -> Tensor:
+    """Up to 0.14.0 a task's loss got the model inside a `Standardized`, and rows to match. Such a run goes on so."""
+    if not (isinstance(model, Standardized) and vars(model).get(_GETS_INNER)) or targets_last(batch) is None:
         return loss(model, batch)
     rows = [batch] if isinstance(batch, Tensor) else list(batch)
     if (units := model.targets) is not None:
@@ -87,12 +93,13 @@ def within_standardized(loss: Loss, contract: Contract, model: nn.Module, batch:
             targets = (targets - means) / spreads
         rows = with_tensors(rows, {place: model.narrowed(targets)}) if len(rows) > 1 else rows
     rows[0] = model.inputs(rows[0])
-    return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
+    value = loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
+    return with_gradient_times(value, LossScale.of(model).constant)  # which this loss does not need
 
 
 def release(model: nn.Module) -> None:
     """Afterwards the model can be scripted, exported, or pickled and loaded without skerry."""
-    for name in (_LAYOUT, _SCALERS, _SPREADS):
+    for name in (_LAYOUT, _SCALERS, _GETS_INNER, ATTRIBUTE):
         vars(model).pop(name, None)
     for module in model.modules():
         if _is_ours(vars(module).get("forward")):

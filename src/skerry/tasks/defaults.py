@@ -22,6 +22,7 @@ from skerry.tasks.checks.shapes import inputs_refusal, shape_refusal
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import Classes, Contract, likeliest_class
 from skerry.tasks.objective import Objective, counted, has_class_axis, line_up
+from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.tasks.scaling.scaler import SQUARED, Slopes
 from skerry.tasks.undo import modes_kept, random_state_kept
 
@@ -93,7 +94,7 @@ class Criterion:
                 raise BadInput(f"{self._task_name}: the model returns {shapes}. Return the targets' shape.")
             outputs = widened(outputs)  # half precision would round the targets
             targets = targets.reshape(outputs.shape).to(outputs.dtype)  # or a column would broadcast against a row
-        if self.kind != "quantities":
+        if self.kind != "quantities" or not LossScale.of(model).counts_torchs_losses:
             return self._given(outputs, targets)
         return counted(model, lambda: self._stated.scores(parts.run(model)), outputs, targets, self._given)
 

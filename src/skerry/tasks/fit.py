@@ -15,11 +15,9 @@ from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.tasks.checks.losses import broadcast_refusal
 from skerry.tasks.checks.meaning import meaning_refusal, unplanned_flags_refusal
-from skerry.tasks.checks.units import constant_refusal
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import breach, unstated_constraint
-from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.rewrites import Projection, rewritten_weights, self_bounding
 from skerry.tasks.undo import buffers_kept, modes_kept
 
@@ -39,7 +37,6 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
         are_taken_for_flags = objective.kind == "flags" and task.kind_source in ("the plan", "its rows")
         if are_taken_for_flags and (refusal := unplanned_flags_refusal(objective, some_rows(data, model), place)):
             raise refusal
-        wrapper = model if task.loss and isinstance(model, Standardized) and model.targets else None
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
@@ -48,12 +45,6 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
                 raise refusal
             if task.loss and not (tried or Projection.on(model)):
                 _check_writes(task.loss, model, batch)
-            if (
-                not tried
-                and wrapper
-                and (refusal := constant_refusal(objective, wrapper, next(shuffled(data, SHAPED_ROWS, [0])), task.name))
-            ):
-                raise refusal
             loss = objective.loss(model, batch)
             if not isinstance(loss, Tensor) or loss.numel() != 1:
                 raise BadInput(f"{task.name}: loss() must return a tensor with one value. Take the batch's mean.")

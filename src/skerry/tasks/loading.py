@@ -27,12 +27,13 @@ from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.class_shares import FleetMix
+from skerry.formats.layout import Layout
 from skerry.formats.lineage import Names, Predicts
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
 from skerry.tasks.checks.losses import arguments_refusal, unstated_refusal
 from skerry.tasks.contract import only_pairs
-from skerry.tasks.conversion import within_standardized
+from skerry.tasks.conversion import as_planned, note_release
 from skerry.tasks.defaults import Criterion, UnclearKind, default_kind, is_from_files, sample_batches
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import find_contract, find_hook, refuse_near_misses
@@ -81,6 +82,7 @@ class Task:
         self.decides_for_all = True  # it does not at such a site
         self.loss: Loss | None = None
         self.has_opaque_loss = False  # nothing but a contract can say what that loss takes the outputs for
+        self.planned = Layout(())  # at a site
         self.slopes = SQUARED  # of its loss, if it predicts quantities
         if (loss := self._hook("loss")) is not None:
             self._take_loss(loss)
@@ -108,7 +110,7 @@ class Task:
             self.contract, implied, self.slopes = criterion.contract, criterion.kind, criterion.slopes
         elif not self.contract.has_split:
             self.contract = replace(self.contract, split=only_pairs)
-        self.loss, self.has_opaque_loss = partial(within_standardized, loss, self.contract), implied is None
+        self.loss, self.has_opaque_loss = partial(as_planned, loss, self.contract), implied is None
         if not self.kind and (implied or self._hook("metrics")):
             self.kind, self.kind_source = implied or "other", "its loss" if implied else "its loss and metrics"
 
@@ -130,6 +132,7 @@ class Task:
         if not isinstance(model, nn.Module):
             raise BadInput(f"{self.name}: build_model() returned {type(model).__name__}. Return a torch.nn.Module.")
         self._types.attach(model)
+        note_release(model, self.planned)
         if self.project:
             Projection(self.project).attach(model)
         return model

@@ -37,15 +37,16 @@ from skerry.tasks.lineage.sensors import row_shape
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import WEIGHTS, quantizers_in, start_observers
 from skerry.tasks.overlaps import check_no_overlaps
-from skerry.tasks.planned_scales import Sample, frozen, has_new_scale, measured, samples, stated, within_clamp
+from skerry.tasks.planned_scales import Sample, covering, frozen, has_new_scale, measured, samples, stated, within_clamp
 from skerry.tasks.portable import PortableArithmetic
-from skerry.tasks.ranges.slopes import slopes_of
+from skerry.tasks.ranges.slopes import constant_of
 from skerry.tasks.scaling.scaler import OutputScaler
-from skerry.tasks.scaling.standardized import Standardized, clamps_in
+from skerry.tasks.scaling.standardized import Standardized, Units, clamps_in
 from skerry.tasks.switching import check_modes_keep_weights
 from skerry.tasks.tracing.layout import traced
-from skerry.tasks.tracing.passes import ROWS
+from skerry.tasks.tracing.passes import ROWS, first_weight, made_up
 from skerry.tasks.tracing.probe import difference, make_probe
+from skerry.tasks.tracing.scalings import stated_scalings
 from skerry.tasks.undo import modes_kept, random_state_kept
 from skerry.tasks.weights import check_patterns, with_stated
 from skerry.tensors.scales import fold, unfold
@@ -91,7 +92,7 @@ def initial_model(
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
-    layout = with_stated(layout_of(model), task.contract, model)
+    layout = replace(with_stated(layout_of(model), task.contract, model), has_clamp=bool(clamps_in(model)) or UNSET)
     readers = [partial(_first_batch, source) for source in sources]
     layout = traced(layout, model, task.traced_loss, [*readers, partial(_named_batch, task)], twin if parent else None)
     _check_state_suffices(task, model, twin, layout)
@@ -105,9 +106,9 @@ def initial_model(
     layout, sample = _with_scales(task, model, layout, parent, loaded, read)
     state = _state_in(layout, model, parent)
     _load(task, model, layout, state)
-    if sample and task.has_opaque_loss and (found := slopes_of(model, task.meaning, sample[0])):
-        gains = dict.fromkeys((each.scaling.name for each in found), float(f"{sum(map(sum, found.values())):.3g}"))
-        layout = layout.with_scalings(replace(each, gain=gains.get(each.name, 0.0)) for each in layout.scalings)
+    tried = sample or ([made_up(probe.example, probe.integers, first_weight(model))] if (probe := layout.probe) else [])
+    if tried and task.has_opaque_loss and (gain := constant_of(model, task.meaning, tried[0])):
+        layout = layout.with_scalings(replace(each, gain=gain * each.outputs) for each in layout.scalings)
         _load(task, model, layout, state)
     if parent and parent.growth and (probe := layout.probe):  # it was traced before the weights had their places
         layout = replace(layout, probe=make_probe(model, task.traced_loss, probe.example, probe.integers))
@@ -124,8 +125,11 @@ def _with_scales(
     own, inherited = stated(model, layout), parent.scales_for(layout) if parent else {}
     found, sample = measured(task, convert(model, layout), read)
     only_new = bool((layout.inheritance.added or layout.inheritance.outputs) and not (sample or found))
-    if only_new and (inputs := Inputs.of(model, layout.probe)):
-        found = within_clamp(model, inputs.shaped(model, [row_shape(names) for names in task.names][:1]))
+    is_clamped = clamps_in(model) and not isinstance(getattr(model, "features", None), Units)
+    if is_clamped and (only_new or not parent) and (inputs := Inputs.of(model, layout.probe)):
+        inputs = inputs.shaped(model, task.shapes[:1] or [row_shape(names) for names in task.names][:1])
+        ranged = within_clamp(model, task.contract, inputs)
+        found = covering(found, ranged) if sample else found | ranged
     release(model)
     given = own | {name: each for name, each in inherited.items() if parent and parent.records(name)}
     given = {name: found.get(name, ()) for name in inherited} | given
@@ -145,7 +149,7 @@ def _state_in(layout: Layout, unconverted: nn.Module, parent: Parent | None) -> 
     """New weights count as standardised already, so the planned scales take effect without changing any."""
     given = {each.name: each.given for each in layout.scalings if each.given}
     state = parent.state(layout) if parent else unfold(layout, state_of(unconverted), given)
-    for scaling in layout.scalings if parent and isinstance(unconverted, Standardized) else ():
+    for scaling in stated_scalings(unconverted) if parent and isinstance(unconverted, Standardized) else ():
         news = [*parent.news_in(layout, scaling)] if parent else []  # whose ranges are in the scales, and not in these
         state[scaling.weights[0][0]][news], state[scaling.weights[0][1] or ""][news] = 1, 0
     return {**state, **{each.name: np.array(each.planned, np.float32) for each in layout.scalings if each.planned}}
@@ -255,7 +259,7 @@ def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
     if fleet.training.keep_outliers and scalers_of(model) and not clamps_in(model):
         raise BadInput(
             "training.keep_outliers needs a model that clamps its readings, or those sites would ruin it. Delete the "
-            "line, and give ranges that cover all sites: return skerry.Standardized(model, features=[(low, high), ...])"
+            "line, and give ranges that cover all sites: return skerry.clamped(model, features=[(low, high), ...])"
         )
     if fleet.training.steps == 0 and (structure := layout_of(model).structure) and structure.copies:
         raise BadInput(

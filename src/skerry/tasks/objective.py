@@ -22,12 +22,13 @@ from skerry.data.devices import ranges_checked, tolerated
 from skerry.data.types import widened
 from skerry.formats.plan import Kind
 from skerry.tasks.contract import PLAIN, Contract, Parts
+from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.tasks.undo import buffers_kept, modes_kept
 
 Loss = Callable[[nn.Module, Any], Tensor]
 Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes or flags, given the labels
 
-_SHIFTS, SPREADS = "_skerry_shifts", "_skerry_counted_spreads"  # attributes of the model
+_SHIFTS = "_skerry_shifts"  # an attribute of the model
 
 
 @dataclass(frozen=True)
@@ -67,9 +68,10 @@ class Objective:
     def loss(self, model: nn.Module, batch: Any, adjust: Adjust | None = None) -> Tensor:
         with ranges_checked(model):
             if self.own_loss is not None:
-                return self.own_loss(model, batch)
+                return LossScale.of(model).divided(self.own_loss(model, batch))
             run = partial(self.outputs, model, parts := self.parts(batch))
-            return counted(model, run, run(), parts.targets, partial(self.of_outputs, adjust=adjust))
+            value = counted(model, run, run(), parts.targets, partial(self.of_outputs, adjust=adjust))
+            return LossScale.of(model).divided(value)
 
     def evaluated(self, model: nn.Module, batch: Any) -> float:
         """Some losses take gradients themselves, or exist only in training mode. The model's parts keep their mode."""
@@ -144,12 +146,9 @@ def shifted_outputs(model: nn.Module, shifts: Sequence[Callable[[Tensor], Tensor
 def counted(
     model: nn.Module, run: Callable[[], Tensor], outputs: Tensor, targets: Tensor, loss: Callable[..., Tensor]
 ) -> Tensor:
-    """The loss of the outputs that `run` has given. Within `in_spreads`, its value counts errors in spreads."""
-    value = loss(outputs, targets)
-    if (spreads_of := vars(model).get(SPREADS)) is None or not line_up(outputs, targets):
-        return value
-    spreads = spreads_of(run, outputs)
-    return value - value.detach() + loss(outputs.detach() / spreads, targets.reshape(outputs.shape) / spreads)
+    """The loss of the outputs that `run` has given. Quantities of unlike spreads count alike."""
+    is_plain = not line_up(outputs, targets)
+    return loss(outputs, targets) if is_plain else LossScale.of(model).counted(model, run, outputs, targets, loss)
 
 
 def are_known(targets: Tensor) -> Tensor:

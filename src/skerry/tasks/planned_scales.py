@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import islice, product
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -16,10 +16,12 @@ from skerry.data.devices import tolerated
 from skerry.errors import BadInput, RunFailed
 from skerry.formats.layout import Layout
 from skerry.formats.structure import Scaling
+from skerry.tasks.contract import Contract
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.lineage import fingerprint
 from skerry.tasks.loading import Task
-from skerry.tasks.ranges.measuring import Inputs, Met, met_in, moments, sampled, scales_of, without_far
+from skerry.tasks.objective import Objective
+from skerry.tasks.ranges.measuring import Met, met_in, moments, sampled, scales_of, without_far
 from skerry.tasks.scaling.far import LEAST_SITES, are_near
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.scaling.standardized import SPREADS, Units, clamps_in
@@ -27,6 +29,7 @@ from skerry.tasks.undo import random_state_kept
 from skerry.tensors.scales import Scales, is_identity
 
 ALIVE = 16.0  # times wider, for a column that still holds the parent's readings
+MADE_UP = 4  # pairs of batches
 STALE = 8.0  # times wider or narrower
 
 FAR_SITES = (
@@ -71,17 +74,40 @@ def measured(task: Task, model: nn.Module, read: Iterator[Sample]) -> tuple[Scal
     return _pooled(model, [met for _, met in found]), [batch for turn in turns for batch in turn]
 
 
-def within_clamp(model: nn.Module, inputs: fingerprint.Inputs) -> Scales:
-    """Where no row can be read: those of readings one spread to each side of the middle of the stated ranges."""
-    found, last = Inputs(model), [each for each in scalers_of(model) if isinstance(each, OutputScaler)]
-    for clamp, side in product(clamps_in(model), (-1, 1)):
-        readings = torch.empty_like(inputs.tensors[0]).copy_(clamp.limits[0].lerp(clamp.limits[1], 0.5 + side / 6))
-        with tolerated(), found.recording():
-            inputs.with_tensor(0, readings).outputs(model)
-        wanted = np.array([(low + high) / 2 + side * (high - low) / SPREADS for low, high in clamp.targets])
-        if [each.scaling.size for each in last] == [len(wanted)]:
-            found.rows[last[0]].append(wanted[None])
-    return _pooled(model, [found.met])
+def within_clamp(model: nn.Module, contract: Contract, inputs: fingerprint.Inputs) -> Scales:
+    """Those of made-up rows one spread to either side of the middle of the ranges that `clamped` has.
+
+    A layer that the first input does not reach is left out, and so is the last one unless the targets have ranges.
+    """
+    if not (clamps := clamps_in(model)) or not (outputs := inputs.outputs(model)):
+        return {}
+    random, (low, high), like = torch.Generator().manual_seed(0), clamps[0].limits, inputs.tensors[0]
+    ends = torch.tensor(clamps[0].targets or [(0.0, 1.0)]).T
+
+    def met(side: int, sides: Sequence[Sequence[torch.Tensor]]) -> Met:
+        batches = [
+            (
+                inputs.with_tensor(0, low.lerp(high, 0.5 + side * x / 6).to(like)).batch,
+                ends[0].lerp(ends[1], 0.5 + side * y / SPREADS),
+            )
+            for x, y in sides
+        ]
+        meaning = Contract(split=lambda pair: pair, outputs=contract.outputs)
+        return met_in(model, Objective("quantities", None, meaning), batches)
+
+    with tolerated():
+        shapes = like.shape, outputs[0].shape
+        sides = [[2.0 * torch.randint(2, each, generator=random) - 1 for each in shapes] for _ in range(MADE_UP)]
+        one, other = met(1, sides), met(-1, sides)
+        moved = [x for x in one if not np.array_equal(one[x], other[x], equal_nan=True)]
+        moved = [x for x in moved if clamps[0].targets or not isinstance(x, OutputScaler)]
+        return _pooled(model, [{x: each[x] for x in moved} for each in (one, other)])
+    return {}
+
+
+def covering(measured: Scales, stated: Scales) -> Scales:
+    """No spread is narrower than its range's, which may be meant for sites or faults that lie far out."""
+    return {name: (x[0], tuple(map(max, x[1], stated.get(name, x)[1]))) for name, x in measured.items()}
 
 
 def _pooled(model: nn.Module, found: Sequence[Met]) -> Scales:

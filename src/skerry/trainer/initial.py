@@ -18,6 +18,7 @@ from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import SiteInfo, Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, note_loss, state_of, unconverted_model
 from skerry.tasks.observers import start_observers
+from skerry.tasks.scaling.standardized import clamps_in
 from skerry.tasks.tracing.probe import difference
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, write_state
@@ -37,6 +38,7 @@ def site_task(bundle: Bundle) -> Task:
     """With the kind of targets that the plan has taken, unless the task states its own."""
     bundle.check_task()
     task = load_task(bundle.task, check_names=False)
+    task.planned = bundle.plan.layout
     task.state_kind(bundle.plan.training.loss)
     if task.kind is None or task.kind_source == "its loss and metrics":
         _take_planned_kind(bundle, task)
@@ -136,6 +138,11 @@ def adopt(bundle: Bundle, model: nn.Module) -> None:
         return folder.initial_weights(bundle.plan) or state_of(planned_model(bundle, task))
 
     with random_state_kept():
+        if bundle.plan.layout.has_clamp and not clamps_in(model):
+            raise BadInput(
+                "The task's model clamps its readings, but the one given to skerry.join does not. "
+                "Build it with the task's build_model()."
+            )
         _convert_checked(bundle, task, model, "The model given to skerry.join", initial)
 
 

@@ -1,7 +1,7 @@
 """What each batch passes on its way to the loop, and the check that the plan's scales suit the site's rows."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import cached_property
 from typing import Any, NoReturn
 
@@ -13,12 +13,14 @@ from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.passes.source.task_gradients import TaskGradients
-from skerry.tasks.checks.readings import coarse_problem, range_problem, unplanned_problem
+from skerry.tasks.checks.readings import bypass_problem, coarse_problem, range_problem, unplanned_problem
 from skerry.tasks.checks.units import loss_problem
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.objective import Objective
 from skerry.tasks.ranges.measuring import Inputs, sampled
+from skerry.tasks.ranges.slopes import constant_of
+from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import eagerly, random_state_kept
 from skerry.trainer.kept_files import kept_path
@@ -30,7 +32,7 @@ from skerry.trainer.trainee import Trainee
 WATCHED_ROWS = 128  # of a loop, which may prepare its batches in a way that no trial shows
 _LOOPS_INPUTS = (
     "The run's scales do not suit what the loop gives the model: {}. Give it the same units as the task's rows have, "
-    "state their ranges with skerry.Standardized (docs/models.md), or set standardize = false under [training]."
+    "state their ranges with skerry.clamped (docs/models.md), or set standardize = false under [training]."
 )
 
 
@@ -41,6 +43,7 @@ class Intake:
         self._is_checked = bundle.plan.training.checks_readings_of(bundle.name)
         self._inputs, self._watched_rows, self._had_trained = Inputs(trainee.model), 0, False
         self._has_kept = False
+        self._constant: float | None = None  # of a loss that the loop has stated
 
     @cached_property
     def _far(self) -> FarTargets:
@@ -51,21 +54,26 @@ class Intake:
         """`far` has seen that sample of its rows."""
         self._far, self._is_loop = far, False
         self._check_targets()
-        self._check_readings(host_copy(self._trainee.model), objective, sample)
+        self._check_readings(model := host_copy(self._trainee.model), objective, sample)
+        self._check_loss(model, objective, sample[0])
 
     def take_loop(self, data: Data) -> None:
-        """For a run with passes, in which skerry calls the model on the loop's rows. A second model is tried."""
-        task, live = self._loop.task, self._trainee.model
-        if not self._is_checked or (model := private_model(self._bundle, task, live)) is None:
+        """A second model is tried on the loop's rows, if skerry has its loss or will call the model in the passes."""
+        task, live, aligns = self._loop.task, self._trainee.model, bool(self._bundle.plan.align)
+        measures = self._loop.states_its_loss and LossScale.of(live).is_needed
+        if not (measures or (aligns and self._is_checked)):
             return
-        for ours, theirs in zip(scalers_of(model), scalers_of(live), strict=True):
+        twin = private_model(self._bundle, task, live)
+        for ours, theirs in zip(scalers_of(twin), scalers_of(live), strict=True) if twin is not None else ():
             ours.values.copy_(theirs.values)
         with random_state_kept():
-            self._check_readings(model, task.meaning, sample := sampled(data))
-            if self._loop.states_its_loss and not self._trainee.steps:
+            sample = sampled(data)
+            if aligns and twin is not None:
+                self._check_readings(twin, task.meaning, sample)
+            if measures:
+                self._check_loss(model := host_copy(live) if twin is None else twin, task.meaning, sample[0])
                 with on_host(live):
-                    if problem := loss_problem(model, task.meaning, sample[0]):
-                        raise UnfitTraining(f"This loop gave skerry.join a loss, and {problem}.")
+                    self._constant = constant_of(model, task.meaning, sample[0])
 
     def keep_rows(self, gradients: TaskGradients) -> str | None:
         """For later runs, once they have passed the first checks. Returns why it cannot."""
@@ -91,6 +99,15 @@ class Intake:
     @contextmanager
     def watching(self, batch: Any) -> Iterator[None]:
         """Around a loop's work on a batch."""
+        model = self._trainee.model
+        with (
+            LossScale.of(model).in_loop(model, self._constant) if self._is_loop else nullcontext(),
+            self._seeing(batch),
+        ):
+            yield
+
+    @contextmanager
+    def _seeing(self, batch: Any) -> Iterator[None]:
         if not (self._is_loop and self._is_checked and self._watched_rows < WATCHED_ROWS):
             yield
             return
@@ -102,6 +119,8 @@ class Intake:
             problem = range_problem(met := self._inputs.met) or coarse_problem(self._trainee.model)
             if problem := problem or (None if self._had_trained else unplanned_problem(met)):
                 self._refuse(UnfitTraining(_LOOPS_INPUTS.format(problem)))
+            if met and not self._had_trained and (problem := bypass_problem(self._trainee.model, met)):
+                raise UnfitTraining(f"In this loop, {problem}.")
 
     def _admitted(self, given: Any) -> Any:
         """A task's batch follows its rows' indexes, and its Dataset has left out the rows outside the range."""
@@ -128,6 +147,12 @@ class Intake:
             with suppress(OSError):
                 kept_path(self._bundle).unlink()
         raise refusal
+
+    def _check_loss(self, model: nn.Module, objective: Objective, batch: Any) -> None:
+        if self._is_checked and not self._trainee.steps:
+            with on_host(self._trainee.model), random_state_kept():
+                if problem := loss_problem(model, objective, batch):
+                    raise UnfitTraining(f"{self._bundle.name}: {problem}.")
 
     def _check_readings(self, model: nn.Module, objective: Objective, sample: list[Any]) -> None:
         with on_host(self._trainee.model):

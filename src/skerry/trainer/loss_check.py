@@ -3,9 +3,12 @@
 It compares the directions of two gradients for the same batch, weights and random numbers: the loop's, and the task's
 on a private copy of the model. So a scaler, a sum in place of a mean, or a share for accumulation makes no difference.
 An untrained model has much the same gradient under many losses, so the check is repeated as the model learns.
+
+With raw targets the size matters too, with or without passes, since the task's loss sets the constant of the loop's.
 """
 
 import copy
+import math
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -16,11 +19,10 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.devices import device_of, is_device_error, tolerated
-from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining, describe_error
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tasks.objective import Loss
-from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.tasks.undo import random_state, random_state_kept, set_random_state
 
 FIRST_CHECKED, SPACING = 4, 3  # the batch, and how many times later each further check comes
@@ -28,6 +30,7 @@ IN_A_ROW = 3  # batches that must differ
 MOST_TRIES = 16  # batches of one check
 REFUSES_UNTIL = 64  # steps. A site that has trained for longer is only warned, so that it does not lose the run
 SAME = 0.03  # the sine of the angle between two gradients of one loss
+RAW = 16.0  # a spread, or its inverse, from which a loss in other units can be told from one with another factor
 
 _UPGRADE = (
     "Give skerry.join the loop's loss as loss=a_function_of_model_and_batch, or use run.loss(batch) in the loop. "
@@ -37,6 +40,10 @@ DIFFERS = (
     "The loop descends another loss than the task's, which the passes would tune the model on. (It also looks so if "
     f"the loop draws random numbers before a model with dropout does.) {_UPGRADE}"
 )
+OTHER_SIZE = (
+    "The targets are in raw units, in which the loop's loss is of another size than the task's. So that skerry can "
+    "allow for that, give skerry.join the loop's loss as loss=a_function_of_model_and_batch."
+)
 UNCHECKED = f"skerry could not check that the loop descends the task's loss, which the passes will use. {_UPGRADE}"
 
 Gradients = dict[str, Tensor]
@@ -44,11 +51,17 @@ Gradients = dict[str, Tensor]
 
 class LossCheck:
     def __init__(
-        self, model: nn.Module, twin: Callable[[], nn.Module | None], loss: Loss, on_problem: Callable[[str], None]
+        self,
+        model: nn.Module,
+        twin: Callable[[], nn.Module | None],
+        loss: Loss,
+        on_problem: Callable[[str], None],
+        *,
+        aligns: bool = True,
     ) -> None:
         self._model, self._twin, self._loss, self._on_problem = model, twin, loss, on_problem
         self._batches, self._due, self._tries, self._differing = 0, float(FIRST_CHECKED), 0, 0
-        self._found = DIFFERS
+        self._found, self._is_strict = DIFFERS, aligns or LossScale.of(model).are_uneven  # or a target may be lost
 
     @contextmanager
     def around(self, batch: Any, steps: int) -> Iterator[None]:
@@ -88,8 +101,9 @@ class LossCheck:
 
     def _warn(self, problem: str) -> None:
         self._due = float("inf")
-        self._on_problem(problem)
-        warnings.warn(problem, stacklevel=1)
+        if self._is_strict or problem == OTHER_SIZE:
+            self._on_problem(problem)
+            warnings.warn(problem, stacklevel=1)
 
     @contextmanager
     def _gradients(self, twin: nn.Module) -> Iterator[Gradients]:
@@ -118,16 +132,14 @@ class LossCheck:
         """None if this batch shows nothing. The loop may have computed in half precision."""
         if not (0 < _length(found) < float("inf")):
             return None
-        for ours, theirs in zip(scalers_of(twin), scalers_of(self._model), strict=True):
-            if isinstance(ours, OutputScaler) and isinstance(theirs, OutputScaler):
-                ours.load_state_dict(theirs.state_dict())
         self._found, device = DIFFERS, device_of(twin.to(device_of(self._model))).type
         for half in None, torch.bfloat16, torch.float16:
             twin.zero_grad()
             try:
                 with random_state_kept(), torch.enable_grad(), torch.compiler.set_stance("force_eager"):
                     set_random_state(random)
-                    with torch.autocast(device, half, enabled=half is not None):
+                    undivided = LossScale.of(twin).in_loop(twin, 1.0)  # as the loop's are when they are noted
+                    with torch.autocast(device, half, enabled=half is not None), undivided:
                         loss = self._loss(twin, copy.deepcopy(batch))
                     torch.autograd.backward(loss)
             except Exception as error:
@@ -135,17 +147,23 @@ class LossCheck:
                     raise
                 if half is None:
                     self._found = f"The task's loss fails on the loop's batches: {describe_error(error)}. {_UPGRADE}"
-                return False
+                return not self._is_strict
             weights = dict(twin.named_parameters())
-            if _are_parallel(
-                found, {name: grad.to_dense().cpu() for name in found if (grad := weights[name].grad) is not None}
-            ):
-                return True
+            theirs = {name: grad.to_dense().cpu() for name in found if (grad := weights[name].grad) is not None}
+            if not self._is_strict or _are_parallel(found, theirs):
+                self._found = OTHER_SIZE
+                return not _is_in_other_units(_length(found), _length(theirs), LossScale.of(twin).spread)
         return False
 
 
 def _length(gradients: Gradients) -> float:
     return float(sum(float(each.double().square().sum()) for each in gradients.values()) ** 0.5)
+
+
+def _is_in_other_units(ours: float, theirs: float, spread: float) -> bool:
+    """Whether the two lengths are nearer to differing by the targets' spread than to being alike."""
+    power = math.log(theirs / ours, spread) if 0 < theirs < math.inf and max(spread, 1 / spread) > RAW else 0
+    return power > 0.5 and max(theirs / ours, ours / theirs) > RAW
 
 
 def _are_parallel(ours: Gradients, theirs: Gradients) -> bool:

@@ -246,7 +246,7 @@ class Run(Recording):
 
     def _take_loop(self, loop: OwnLoop) -> None:
         self._trainee.batch_rows = loop.batch_rows
-        if loop.gradients and self._plan.align and not self._has_begun:
+        if loop.gradients and not self._has_begun:
             self.intake.take_loop(loop.gradients.training_rows)
         self._source.take_gradients(loop.gradients)
         self.record_problem(loop.warning or (loop.gradients.problem if loop.gradients else None))

@@ -10,9 +10,11 @@ from torch import nn
 from skerry.daemon.inspection import ranges_path
 from skerry.fleet.bundle import Bundle
 from skerry.storage.files import write_atomically
-from skerry.tasks.checks.readings import site_refusal
+from skerry.tasks.checks.reach import targets_problem
+from skerry.tasks.checks.readings import layer_problem, range_problem, site_refusal
 from skerry.tasks.objective import Objective
-from skerry.tasks.ranges.advice import ranges_in
+from skerry.tasks.ranges.advice import fitted, ranges_in
+from skerry.tasks.ranges.measuring import met_in
 from skerry.tasks.undo import random_state_kept
 
 
@@ -26,8 +28,12 @@ def check_readings(
     with random_state_kept():
         refusal = site_refusal(model, objective, sample, bundle.name, has_begun=has_begun)
     if not has_begun:
-        found = msgspec.structs.replace(ranges_in(objective, sample, training.least_rows), suit_the_plan=not refusal)
-        found = msgspec.structs.replace(found, refused_rows=rows if refusal else 0)
+        with random_state_kept():
+            may_wrap = refusal and not range_problem(met_in(model, objective, sample), counts_spikes=True)
+            layer, targets = (bool(may_wrap and x(model, objective, sample)) for x in (layer_problem, targets_problem))
+            found = ranges_in(model, objective, sample, training.least_rows)
+            found = fitted(found, model, objective, sample[0], is_unscalable=layer, is_unreached=targets)
+        found = msgspec.structs.replace(found, suit_the_plan=not refusal, refused_rows=rows if refusal else 0)
         with suppress(OSError):  # the disk may be full
             write_atomically(ranges_path(bundle), msgspec.json.encode([bundle.settings.plan, found]))
     if refusal:

@@ -20,7 +20,6 @@ from skerry.formats.plan import Kind
 from skerry.tasks.checks.wording import line_to_add
 from skerry.tasks.contract import PLAIN, Contract, Parts
 from skerry.tasks.objective import Loss, Objective, are_known, has_class_axis, line_up
-from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.chances import are_chances
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
@@ -234,7 +233,7 @@ def _fit(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
 
 def _prepares_inputs(objective: Objective, model: nn.Module, batch: Any) -> bool:
     """Whether the model gets other values than the contract's, and the same ones each time. Noise is no such change."""
-    model, calls = model.model if isinstance(model, Standardized) else model, list[list[Tensor]]()
+    calls = list[list[Tensor]]()
 
     def note(_: nn.Module, args: Any, kwargs: Any) -> None:
         calls.append([each.detach().float().clone() for each in leaves((args, kwargs)) if isinstance(each, Tensor)])
@@ -263,7 +262,7 @@ def _with_targets(batch: Any, targets: Tensor, others: Tensor) -> Any:
 def _tried(objective: Objective, model: nn.Module, batch: Any) -> _Fit:
     kind, loss, parts = objective.kind, objective.own_loss, objective.parts(batch)
     assert loss is not None
-    model, targets = model.model if isinstance(model, Standardized) else model, parts.targets
+    targets = parts.targets
     with on_host(), modes_kept(model), buffers_kept(model), random_state_kept(), torch.enable_grad():
         result, argument = parts.run(model.eval()), ""
 

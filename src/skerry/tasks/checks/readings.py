@@ -11,11 +11,13 @@ from skerry.data import agreement, nested
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.errors import BadInput, QuotingError
-from skerry.formats.ranges import UNSUITED
+from skerry.formats.ranges import UNSUITED, SiteRanges
+from skerry.tasks.checks.losses import split_refusal
+from skerry.tasks.checks.reach import outputs_problem, targets_problem
 from skerry.tasks.checks.units import converting_refusal, loss_problem
 from skerry.tasks.conversion import converted_for, scalers_of
-from skerry.tasks.objective import Objective, line_up
-from skerry.tasks.ranges.advice import has_plain_parent, line_for, ranges_in
+from skerry.tasks.objective import Objective
+from skerry.tasks.ranges.advice import fitted, has_plain_parent, line_for, ranges_in
 from skerry.tasks.ranges.measuring import (
     FINEST,
     WIDEST,
@@ -25,14 +27,12 @@ from skerry.tasks.ranges.measuring import (
     column_scales,
     met_in,
     moments,
-    scales_of,
     watching,
     without_far,
 )
 from skerry.tasks.scaling.far import FAR_SPREADS, Range
-from skerry.tasks.scaling.last_layers import writers
 from skerry.tasks.scaling.scaler import SPIKE_SPREADS, InputScaler, OutputScaler, Scaler, channel_axis
-from skerry.tasks.scaling.standardized import Clamp, Standardized
+from skerry.tasks.scaling.standardized import Clamp, Standardized, Units, clamps_in
 from skerry.tasks.tracing.passes import floats_in, trial_pass
 from skerry.tensors.scales import is_identity
 
@@ -42,7 +42,6 @@ SMALLER_UNIT = 100.0
 SPIKED_SHARE, LEAST_SPIKES = 0.003, 3  # of a column's rows, from which far values are refused
 SPIKED = "{} is far from its usual values in some rows. They train as they are, so state ranges that clamp them"
 NARROWER = 32.0  # times the column that it shares a scale with
-UNREACHED = 100.0  # an output that varies so many times less than its target will not get there
 _OR_RAW = "To train on the readings as they are, set standardize = false under [training]."
 _NORMS_COLUMNS = nn.modules.batchnorm._NormBase, nn.Embedding, nn.EmbeddingBag
 _DROPOUTS = nn.modules.dropout._DropoutNd
@@ -102,25 +101,36 @@ def site_refusal(
     model: nn.Module, objective: Objective, batches: Sequence[Any], site: str, *, has_begun: bool = False
 ) -> BadInput | None:
     """`model` is on the CPU, with the scales that the site trains on. Once it `has_begun`, the model is not judged."""
-    problem = range_problem(met := met_in(model, objective, batches), counts_spikes=not has_begun)
+    problem = far = range_problem(met := met_in(model, objective, batches), counts_spikes=not has_begun)
     if not (problem or has_begun):
         problem = _clamped_problem(met, CLAMPED_AT_SITE) or unplanned_problem(met)
-        problem = problem or _layer_problem(model, objective, batches)
-        problem = problem or _targets_problem(model, objective, batches)
+        problem = problem or layer_problem(model, objective, batches) or targets_problem(model, objective, batches)
+        if not (problem or _has_parent(model)) and (problem := outputs_problem(model, objective, batches)):
+            return QuotingError(
+                f"{site}: {problem}", f"{UNSUITED}: an output needs a scale. Its log has the line to add"
+            )
     if not problem:
         return None
     shared = (
         f"{UNSUITED}: {problem}. If its data is wrong, mend it and restart the site. Otherwise run `skerry doctor` on "
         "the observer's bundle, which prints ranges for all sites, and provision again"
     )
-    return QuotingError(f"{site}: {shared}. For this site alone: {_remedy(model, objective, batches)}", shared)
+    remedy = _remedy(model, objective, batches, may_wrap=not far, at_site=True)
+    return QuotingError(f"{site}: {shared}. For this site alone: {remedy}", shared)
 
 
 def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any], task_name: str) -> BadInput | None:
     """`batches` come from the sites that have set the scales."""
     if refusal := converting_refusal(objective, model, for_model(batches[0], model), task_name):
         return refusal
+    is_counted = isinstance(model, Standardized) and model.targets and not model.targets.stated
+    if is_counted and objective.split(batches[0]) is None:  # so their scales cannot be measured
+        return split_refusal(objective, model, for_model(batches[0], model), f"{task_name}: the data")
     met = met_in(model, objective, batches)
+    if problem := bypass_problem(model, met):
+        with tolerated(), trial_pass(model, training=True, is_made_up=False), torch.enable_grad():
+            objective.loss(model, for_model(nested.copied(batches[0]), model))
+            return BadInput(f"{task_name}: {problem}.")
     for scaler, rows in met.items():
         if isinstance(scaler, InputScaler) and not any(isinstance(place, Clamp) for place in met):
             spread, is_far = scaler.values[1].numpy(), Range.of(rows).far(rows)
@@ -147,13 +157,12 @@ def plan_refusal(model: nn.Module, objective: Objective, batches: Sequence[Any],
         )
     if problem := _clamped_problem(met, CLAMPED_IN_FLEET):
         return BadInput(f"{task_name}: {problem}. {_remedy(model, objective, batches)}")
-    if problem := _layer_problem(model, objective, batches) or _targets_problem(model, objective, batches):
+    if problem := layer_problem(model, objective, batches) or targets_problem(model, objective, batches):
         return BadInput(
-            f"{task_name}: {problem}. {_OR_RAW} Otherwise: {_remedy(model, objective, batches, wraps=True)}"
+            f"{task_name}: {problem}. {_OR_RAW} Otherwise: {_remedy(model, objective, batches, may_wrap=True)}"
         )
-    if problem := loss_problem(model, objective, batches[0]):
-        other = "" if _has_parent(model) else f" Or state the ranges. {_remedy(model, objective, batches)}"
-        return BadInput(f"{task_name}: {problem}.{other}")
+    if problem := loss_problem(model, objective, batches[0]) or outputs_problem(model, objective, batches):
+        return BadInput(f"{task_name}: {problem}")
     return None
 
 
@@ -163,15 +172,24 @@ def spike_note(model: nn.Module) -> str | None:
     return next((SPIKED.format(name) for name in names), None)
 
 
+def bypass_problem(model: nn.Module, met: Met) -> str | None:
+    if clamps_in(model) and not any(isinstance(place, Clamp) for place in met):
+        return (
+            "the model's parts or its `forward` are called in its place, so training would miss the clamp that the "
+            "final model has. Call the model itself, or take the ranges out and clamp the readings in the rows"
+        )
+    return None
+
+
 def coarse_problem(model: nn.Module) -> str | None:
     if any(scaler.is_too_coarse for scaler in scalers_of(model)):
         return "autocast keeps too few digits of the raw readings for the final model to read them"
     return None
 
 
-def _layer_problem(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> str | None:
+def layer_problem(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> str | None:
     """Whether raw readings still reach a layer that trains, or signals of unlike sizes share one scale."""
-    if isinstance(model, Standardized) or not any(map(_is_large, floats_in(_inputs(objective, batches[0])))):
+    if not any(map(_is_large, floats_in(_inputs(objective, batches[0])))):
         return coarse_problem(model)
     scalers = {each.layer: each for each in scalers_of(model) if isinstance(each, InputScaler)}
     names, problems = {layer: name or "itself" for name, layer in model.named_modules()}, list[str]()
@@ -202,47 +220,25 @@ def _mixes_signals(scaler: InputScaler, values: Tensor, rows: int) -> bool:
     return bool(((low < high) & (NARROWER * places.std(0) < spreads)).any())
 
 
-def _targets_problem(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> str | None:
-    """Whether raw targets are out of a new model's reach. One with a parent has learned to reach them."""
-    if objective.kind in ("classes", "flags") or _has_parent(model):
-        return None
-    with tolerated(), trial_pass(model, training=True, is_made_up=False):
-        parts = objective.parts(for_model(nested.copied(batches[0]), model))
-        is_converted = objective.own_loss and objective.contract.place_of_targets(batches[0]) is None
-        if not parts.targets.is_floating_point() or (
-            isinstance(model, Standardized) and (is_converted or not objective.kind)
-        ):
-            return None
-        size = parts.targets.shape[-1] if parts.targets.ndim > 1 else 1
-        wanted = np.concatenate([as_rows(objective.targets(batch), -1, size) for batch in batches])
-        if is_identity(scales := scales_of(wanted, leaves_out_far=True)):
-            return None
-        if objective.kind is None:
-            return (
-                "the targets are in raw units, and Other() does not say whether the outputs are in those too. Leave "
-                "`targets` out of the line below if the loss converts them itself"
-            ) * _is_large(torch.from_numpy(scales).abs().amax(0, keepdim=True)) or None
-        if line_up(outputs := objective.outputs(model, parts).detach(), parts.targets):
-            last = [each for each in scalers_of(model) if isinstance(each, OutputScaler)]
-            units = writers(model, last, lambda: objective.outputs(model, parts))[0].values()
-            is_free = torch.stack([torch.ones_like(outputs, dtype=torch.bool), *(each < 0 for each in units)]).all(0)
-            mean, spread = moments(outputs.where(is_free, torch.nan).reshape(-1, size).double().numpy())
-            is_off = np.hypot(mean - scales[0], spread) > FAR_SPREADS * scales[1]
-            is_off |= (UNREACHED * spread < scales[1]) & (scales[1] > FAR_SPREADS)
-            if (is_off & is_free.reshape(-1, size).any(0).numpy()).any():
-                return "the targets are in raw units, and no last layer writes them as they are"
-    return None
-
-
-def _remedy(model: nn.Module, objective: Objective, batches: Sequence[Any], *, wraps: bool = False) -> str:
-    if (is_plain := has_plain_parent(converted_for(model))) and wraps:
+def _remedy(
+    model: nn.Module, objective: Objective, batches: Sequence[Any], *, may_wrap: bool = False, at_site: bool = False
+) -> str:
+    """Far values need only a clamp, and would mislead the checks that call for a wrapper."""
+    if has_plain_parent(layout := converted_for(model)) and may_wrap and not at_site:
         return "provision where the rows can be read, or train a new model in skerry.Standardized (docs/models.md)."
-    line = line_for(
-        found := ranges_in(objective, batches), converted_for(model), ranges_in(objective, batches, covers_far=True)
-    )
-    if objective.own_loss and found.targets and not is_plain:
-        return f"Your loss will get standardised targets, so take out of it any constant in their units. {line}"
-    return line
+    layer, targets = (may_wrap and bool(each(model, objective, batches)) for each in (layer_problem, targets_problem))
+    found, covering = (ranges_in(model, objective, batches, covers_far=each) for each in (False, True))
+    if layer and isinstance(model, Standardized) and isinstance(model.features, Units):
+        return (
+            "skerry.Standardized scales only the first input, and `forward` must not count on its raw units. Scale the "
+            f"others in `forward`, or take the wrapper off. {line_for(SiteRanges(found.features), None, covering)}"
+        )
+    found = fitted(found, model, objective, batches[0], is_unscalable=layer, is_unreached=targets)
+    if targets and not (layer or at_site or clamps_in(model) or (found.features and found.features.wraps)):
+        found = SiteRanges(None, found.targets)
+    is_new = at_site or any(each.targets for each in clamps_in(model)) or (layout and layout.inheritance.outputs)
+    is_needed = is_new or (found.targets and found.targets.wraps)
+    return line_for(found if is_needed else SiteRanges(found.features), layout, covering)
 
 
 def _has_parent(model: nn.Module) -> bool:

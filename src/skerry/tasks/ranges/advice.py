@@ -7,14 +7,22 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
+from torch import nn
 
+from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
+from skerry.data.nested import copied, leaves
 from skerry.formats.layout import Layout
 from skerry.formats.ranges import Columns, SiteRanges
+from skerry.tasks.contract import Parts
+from skerry.tasks.conversion import converted_for, scalers_of
 from skerry.tasks.objective import Objective
 from skerry.tasks.ranges.measuring import as_rows, moments
+from skerry.tasks.ranges.slopes import has_floor
 from skerry.tasks.scaling.far import Range, are_near
-from skerry.tasks.scaling.standardized import MARGIN, SPREADS
+from skerry.tasks.scaling.standardized import MARGIN, SPREADS, Standardized, Units, with_first_input
+from skerry.tensors.scales import is_identity
 
 OUTERMOST = 0.001  # of a column's readings at each end, or else a large sample would give a wide range
 WIDER = 4.0  # or narrower than a target's range, at most, for a feature's to stand in
@@ -24,17 +32,53 @@ STEPS = 8  # of the grid that a range is rounded out to, at least and within a f
 
 
 def ranges_in(
-    objective: Objective, batches: Sequence[Any], least_rows: int = 1, *, covers_far: bool = False
+    model: nn.Module, objective: Objective, batches: Sequence[Any], least_rows: int = 1, *, covers_far: bool = False
 ) -> SiteRanges:
     """Of the first input and of the targets. An end goes by the mean of the `least_rows` outermost readings."""
     features = targets = None
     with tolerated():
         parts = [objective.parts(batch) for batch in batches]
-        features = _columns([each.features for each in parts], least_rows, are_clamped=True, covers_far=covers_far)
+        features = _columns(
+            [_first(model, each) for each in parts], least_rows, are_clamped=True, covers_far=covers_far
+        )
         if objective.kind not in ("classes", "flags"):
             wanted = [each.targets[:, None] if each.targets.ndim == 1 else each.targets for each in parts]
             targets = _columns(wanted, least_rows, are_clamped=False)
     return SiteRanges(features, targets)
+
+
+def _first(model: nn.Module, parts: Parts) -> Any:
+    found = list[Any]()
+    with_first_input(model, parts.args, parts.kwargs, found.append)  # type: ignore[arg-type]
+    return next(leaves(found))
+
+
+def fitted(
+    found: SiteRanges, model: nn.Module, objective: Objective, batch: Any, *, is_unscalable: bool, is_unreached: bool
+) -> SiteRanges:
+    """With the least that the model needs. A clamp changes nothing else, but inside a wrapper it meets other numbers.
+
+    So its features are wrapped only if a layer `is_unscalable`, and its targets only if they are out of its reach, or
+    go with those features: a model may add them to its outputs.
+    """
+    features, targets = found.features, found.targets
+    stated = (model.features, model.targets) if isinstance(model, Standardized) else (None, None)
+    has_features, has_targets = (isinstance(each, Units) for each in stated)
+    features = features and replace(features, wraps=is_unscalable or has_features)
+    last = [each for each in scalers_of(model) if each.scaling.outputs]
+    is_unplanned = any(not each.scaling.is_measured for each in last)
+    is_scaled = not all(is_identity(each.values.numpy()) for each in last)
+    is_written = objective.kind == "quantities" and (is_unplanned or is_scaled)
+    if not targets or not (is_unreached or has_targets or is_written):
+        return SiteRanges(features)
+    wraps = is_unreached or has_targets or is_unscalable
+    wraps = wraps or (is_unplanned and (has_features or targets.axis != -1))  # `clamped` cannot state those
+    with tolerated():
+        parts = objective.parts(for_model(copied(batch), model))
+        if wraps and has_floor(model.model if isinstance(model, Standardized) else model, objective, parts):
+            sizes = (SPREADS / 2 * math.hypot((low + high) / 2, (high - low) / SPREADS) for low, high in targets.ranges)
+            targets = replace(targets, ranges=tuple((-(end := _rounded_out(0, x)[1]), end) for x in sizes))
+    return SiteRanges(features, replace(targets, wraps=wraps and not has_plain_parent(converted_for(model))))
 
 
 def _columns(
@@ -61,8 +105,8 @@ def _columns(
     low, high = np.array(pairs).T
     far = np.abs(rows - (low + high) / 2) > (0.5 + MARGIN) * (high - low)
     far &= are_clamped
-    marked = (tuple(np.flatnonzero(each).tolist()) for each in (far.any(0), moments(usual)[1] == 0))
-    return Columns(axis, tuple(pairs), *marked)
+    with_far, constant = (tuple(np.flatnonzero(each).tolist()) for each in (far.any(0), moments(usual)[1] == 0))
+    return Columns(axis, tuple(pairs), with_far, constant)
 
 
 def _rounded_out(low: float, high: float) -> tuple[float, float]:
@@ -91,25 +135,35 @@ def pooled(sites: Sequence[SiteRanges], *, covers_far: bool = False) -> tuple[Si
         pairs = zip(ends[:, :, 0].min(0).tolist(), ends[:, :, 1].max(0).tolist(), strict=True) if near else ()
         far = tuple(sorted({column for each in near for column in each.far}))
         constant = tuple(at for at in (near[0].constant if near else ()) if all(at in each.constant for each in near))
-        parts.append(Columns(near[0].axis, tuple(pairs), far, constant) if near else None)
+        parts.append(Columns(near[0].axis, tuple(pairs), far, constant, any(x.wraps for x in near)) if near else None)
     return SiteRanges(parts[0], parts[1]), sorted(left_out)
 
 
 def has_plain_parent(layout: Layout | None) -> bool:
     """Whose file would not fit a `Standardized`."""
-    return bool(layout and layout.inherited and all(each.modules != ("features",) for each in layout.scalings))
+    wrapped = ("features",), ("targets",)
+    return bool(layout and layout.inherited and all(each.modules not in wrapped for each in layout.scalings))
 
 
 def line_for(found: SiteRanges, layout: Layout | None = None, covering: SiteRanges | None = None) -> str:
     """The advice that ends a refusal in a run with this layout."""
-    has_new_targets = layout and layout.inheritance.outputs and found.targets and found.targets.axis == -1
-    features, targets = found.features, found.targets if has_new_targets or not has_plain_parent(layout) else None
+    is_plain, features, targets = has_plain_parent(layout), found.features, found.targets
+    if is_plain and not (layout and layout.inheritance.outputs and targets and targets.axis == -1):
+        targets = None
     for scaling in layout.scalings if layout and layout.inherited else ():
         if features and scaling.given and not (scaling.outputs or scaling.size % len(features.ranges)):
             features = _with_dead_sensors(features, scaling.given)
-    targets = _like_features(targets, features) if targets and features else targets
-    arguments = [_argument("features", "axis", features) if features else "features=[(low, high), ...]"]
-    arguments += [_argument("targets", "target_axis", targets)] if targets else []
+    wraps = not is_plain and bool(features and features.wraps)
+    targets = targets if targets and (targets.wraps or (targets.axis == -1 and not wraps)) else None
+    targets = _like_features(targets, features) if targets and features and wraps else targets
+    first = [_argument("features", "axis", features)] if features else []
+    last = [_argument("targets", "target_axis", targets)] if targets else []
+    if wraps or not (targets and targets.wraps):
+        line = f"skerry.{'Standardized' if wraps else 'clamped'}({', '.join(['model', *first, *last])})"
+    else:
+        line = f"skerry.Standardized({f'skerry.clamped(model, {first[0]})' if first else 'model'}, {last[0]})"
+    if not (first or (targets and targets.wraps)):
+        return "Ranges are for a first input of floats, which this model lacks. Scale its readings in the rows."
     far = features.far[:8] if features else ()
     wider = (
         covering
@@ -118,8 +172,7 @@ def line_for(found: SiteRanges, layout: Layout | None = None, covering: SiteRang
     )
     note = f"The far values of feature {', '.join(map(str, far))} will be clamped. If they are real, widen the range"
     note += f" to {wider}. " if wider else ". "
-    wrapper = "clamped" if has_plain_parent(layout) else "Standardized"
-    return f"{note * bool(far)}End build_model with: return skerry.{wrapper}(model, {', '.join(arguments)})"
+    return f"{note * bool(far)}End build_model with: return {line}"
 
 
 def _with_dead_sensors(features: Columns, given: Sequence[Sequence[float]]) -> Columns:
@@ -129,18 +182,18 @@ def _with_dead_sensors(features: Columns, given: Sequence[Sequence[float]]) -> C
         mean, spread = given[0][at], given[1][at]
         if abs(ranges[at][0] - mean) > DEAD_SPREADS * spread:
             ranges[at] = _rounded_out(mean - DEAD_SPREADS * spread, mean + DEAD_SPREADS * spread)
-    return Columns(features.axis, tuple(ranges), features.far)
+    return replace(features, ranges=tuple(ranges))
 
 
 def _like_features(targets: Columns, features: Columns) -> Columns:
     """A model that forecasts its own signals may add or share them, and then needs one scale for each."""
     pairs = list(zip(targets.ranges, features.ranges, strict=False))
     are_alike = (
-        low < (start + end) / 2 < high and 1 / WIDER < (high - low) / (end - start) < WIDER
+        low < (start + end) / 2 < high and 1 / WIDER < (high - low) / (end - start) < WIDER and start != -end
         for (start, end), (low, high) in pairs
     )
     is_same = len(targets.ranges) == len(features.ranges) and all(are_alike)
-    return Columns(targets.axis, features.ranges) if is_same else targets
+    return replace(targets, ranges=features.ranges) if is_same else targets
 
 
 def _argument(name: str, axis_name: str, columns: Columns) -> str:

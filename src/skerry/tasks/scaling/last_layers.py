@@ -7,13 +7,11 @@ from functools import partial
 import torch
 from torch import Tensor, nn
 
-from skerry.tasks.objective import SPREADS
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import eagerly, modes_kept
 
 LEVEL = 32.0  # of the made-up outputs: a ReLU or a softplus passes these as they are
 ROUGHLY = 0.05
-UNEVEN = 2.0  # the largest spread over the smallest, from which the units matter
 
 
 @contextmanager
@@ -51,34 +49,9 @@ def writers(
     return {scaler: each.where(has_one, -1) for scaler, each in units.items()}, level - LEVEL
 
 
-class Spreads:
-    """Makes the value of a plain loss count each target in its own spreads, as `OutputScaler` makes its gradient do.
-
-    Aligning steers and judges by that value. In raw units it would see only the target with the largest one.
-    """
-
-    def __init__(self, scalers: Sequence[OutputScaler]) -> None:
-        self._scalers, self._by_shape = scalers, dict[torch.Size, Tensor]()
-        self._found: list[Tensor] = []  # once, since an earlier release's parent may have other scales than its child
-
-    @property
-    def are_uneven(self) -> bool:
-        found = self._found = self._found or [scaler.values[1].clone() for scaler in self._scalers]
-        return bool(found) and bool(torch.cat(found).max() > UNEVEN * torch.cat(found).min())
-
-    @contextmanager
-    def counted(self, model: nn.Module) -> Iterator[None]:
-        if self.are_uneven:
-            vars(model)[SPREADS] = partial(self._of, model)
-        try:
-            yield
-        finally:
-            vars(model).pop(SPREADS, None)
-
-    def _of(self, model: nn.Module, run: Callable[[], Tensor], outputs: Tensor) -> Tensor:
-        if (shape := outputs.shape[1:]) not in self._by_shape:
-            sizes, units = torch.ones(shape), writers(model, self._scalers, run)[0]
-            for spreads, each in zip(self._found, units.values(), strict=True):
-                sizes = torch.where((unit := each[0].cpu().view(shape)) >= 0, spreads[unit], sizes)
-            self._by_shape[shape] = sizes
-        return self._by_shape[shape].to(outputs.device)
+def spreads_written(scalers: Sequence[OutputScaler], units: Mapping[OutputScaler, Tensor], like: Tensor) -> Tensor:
+    """For each output that `writers` has been asked about: the spread of its unit, or else 1."""
+    sizes = torch.ones(like.shape)
+    for scaler in scalers:
+        sizes = torch.where((unit := units[scaler].cpu().view(like.shape)) >= 0, scaler.values[1][unit], sizes)
+    return sizes.to(like.device)

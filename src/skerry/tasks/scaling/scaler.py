@@ -5,7 +5,6 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.autograd.graph import get_gradient_edge
 from torch.nn.utils.rnn import PackedSequence
 
 from skerry.formats.structure import Scaling
@@ -118,16 +117,12 @@ class InputScaler(Scaler):
 
 
 class OutputScaler(Scaler):
-    """Also takes the targets' units out of the gradient, so that a loss trains as it would on standardised targets.
-
-    The task's loss gives the `slopes` if it is one of torch's. Any other has only the one `gain` that the plan has.
-    """
+    """The task's loss gives the `slopes` if it is one of torch's. Any other has the `gain` that the plan has."""
 
     def __init__(self, scaling: Scaling, model: nn.Module) -> None:
         super().__init__(scaling, model)
         self.shape = (-1, *[1] * (-1 - channel_axis(self.layer)))
         self.slopes: Slopes | None = None if scaling.gain else SQUARED
-        self.balances = True
         self.gain, self._earlier = scaling.gain or 1.0, dict[str, Any]()
 
     def attach(self, module: nn.Module) -> None:
@@ -144,34 +139,9 @@ class OutputScaler(Scaler):
                 self.slopes, self.gain = SQUARED, float(self.values[1].double().square().mean() ** -0.5)
 
     def _after(self, module: nn.Module, _: object, scaled: Tensor) -> Tensor:
-        if not (is_compiling := torch.compiler.is_compiling()):
+        if not torch.compiler.is_compiling():
             self.refresh(scaled.device)
-        if self._is_identity:
-            return scaled
-        raw = scaled * self._spreads.view(self.shape) + self._means.view(self.shape)
-        if not (raw.requires_grad and self.balances):
-            return raw
-        is_training = module.training or isinstance(module, Units)  # aligning keeps modules with buffers in eval mode
-        if is_compiling:  # where no hook can be registered
-            return raw.detach() + self.balanced(raw - raw.detach()) if is_training else raw
-        raw.register_hook(lambda slopes: self.balanced(slopes) if is_training or _learns(module) else slopes)  # type: ignore[no-untyped-call]
-        return raw
-
-    def balanced(self, gradient: Tensor) -> Tensor:
-        """A gradient that the loss itself takes, and goes on computing with, must stay in raw units."""
-        if torch.is_grad_enabled() and not torch.compiler.is_compiling():
-            return gradient
-        sizes = (self._spreads * self._spreads.clamp(*self.slopes)).view(self.shape) if self.slopes else 1.0
-        return (gradient / (sizes * self.gain)).to(gradient.dtype)
-
-
-def _learns(module: nn.Module) -> bool:
-    """Whether the backward pass that is under way is for its weights, and not for a derivative by its inputs."""
-    try:
-        nodes = (get_gradient_edge(weight).node for weight in module.parameters() if weight.requires_grad)
-        return any(map(torch._C._will_engine_execute_node, nodes))
-    except RuntimeError:  # `autograd.grad` was asked for that very weight
-        return True
+        return scaled if self._is_identity else scaled * self._spreads.view(self.shape) + self._means.view(self.shape)
 
 
 def channel_axis(module: nn.Module) -> int:

@@ -1,7 +1,8 @@
 """`skerry.Standardized` and `skerry.clamped`: a model's own statement of the ranges of its readings."""
 
+import inspect
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
@@ -37,7 +38,7 @@ class Clamp(nn.Module):
     """The limits are no part of the model's file, so a later run may widen them and keep its weights."""
 
     limits: Tensor
-    targets: Ranges = ()  # from `clamped`, which only set the scales of new outputs
+    targets: Ranges = ()  # from `clamped`, which only set scales
 
     def __init__(self, ranges: Ranges, axis: int) -> None:
         super().__init__()
@@ -56,7 +57,7 @@ class Standardized(nn.Module):
     range are clamped. `targets` has the ranges of the first output: leave it out for classes and flags. A count of
     columns in place of ranges leaves the scales to `plan`, and clamps nothing. The axes count from the end.
 
-    A task's `loss` is given `model` and standardised rows.
+    Other inputs and outputs pass as they are. A loss is given the wrapper and raw rows.
     """
 
     model: nn.Module
@@ -64,7 +65,7 @@ class Standardized(nn.Module):
     def __init__(
         self,
         model: nn.Module,
-        features: int | Ranges,
+        features: int | Ranges | None = None,
         targets: int | Ranges | None = None,
         axis: int = -1,
         target_axis: int = -1,
@@ -73,8 +74,9 @@ class Standardized(nn.Module):
         if max(axis, target_axis) >= 0:
             raise ValueError("count the axes from the end: -2 is that of the channels of a Conv1d")
         model = model.model if isinstance(model, Standardized) else model  # a printed line replaces an earlier one
-        self.clamp = nn.Identity() if isinstance(features, int) else Clamp(features, axis)
-        self.features, self.model = Units(features, axis, are_targets=False), model
+        self.clamp = nn.Identity() if features is None or isinstance(features, int) else Clamp(features, axis)
+        self.features = nn.Identity() if features is None else Units(features, axis, are_targets=False)
+        self.model = model
         self.targets = None if targets is None else Units(targets, target_axis, are_targets=True)
 
     def narrowed(self, standardised: Tensor) -> Tensor:
@@ -85,20 +87,30 @@ class Standardized(nn.Module):
     def inputs(self, features: Tensor) -> Tensor:
         return self.narrowed(self.features(self.clamp(features)))
 
-    def forward(self, features: Tensor, *others: Any) -> Any:
-        outputs = self.model(self.inputs(features), *others)
+    def __getattr__(self, name: str) -> Any:
+        try:
+            return super().__getattr__(name)
+        except AttributeError:
+            raise AttributeError(
+                f"skerry.Standardized has no {name}. A loss gets it and raw rows, so write model.model.{name}. "
+                "The inner model reads model.inputs(x), and model.targets(outputs) puts its outputs into raw units"
+            ) from None
+
+    def forward(self, *args: Any, **kwargs: Any) -> Any:
+        args, kwargs = with_first_input(self.model, args, kwargs, self.inputs)
+        outputs = self.model(*args, **kwargs)
         if self.targets is None:
             return outputs
         return self.targets(outputs) if isinstance(outputs, Tensor) else (self.targets(outputs[0]), *outputs[1:])
 
 
 def clamped(model: nn.Module, features: Ranges, axis: int = -1, targets: Ranges | None = None) -> nn.Module:
-    """The same model with the same state dict, which clamps its first input as `Standardized` does.
+    """The same model with the same state dict, which clamps its first input and still meets raw units.
 
-    It is for a model that goes on from a parent, whose file would not fit a wrapper.
+    Where `plan` can read no rows, the ranges also set the scales of its first and last layers.
     """
     if _CLAMP not in vars(model):  # or else these ranges replace the earlier ones
-        model.register_forward_pre_hook(clamp_first_input, prepend=True)
+        model.register_forward_pre_hook(clamp_first_input, prepend=True, with_kwargs=True)
     vars(model)[_CLAMP] = Clamp(features, axis)  # as a submodule, it would be a Sequential's last layer
     vars(model)[_CLAMP].targets = () if targets is None else _checked(targets, -1)
     return model
@@ -107,8 +119,19 @@ def clamped(model: nn.Module, features: Ranges, axis: int = -1, targets: Ranges 
 _CLAMP = "_clamp_of_features"
 
 
-def clamp_first_input(model: nn.Module, args: tuple[Any, ...]) -> tuple[Any, ...]:
-    return vars(model)[_CLAMP].to(args[0].device)(args[0]), *args[1:]
+def clamp_first_input(model: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Any, Any]:
+    return with_first_input(model, args, kwargs, lambda values: vars(model)[_CLAMP].to(values.device)(values))
+
+
+def with_first_input(
+    model: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any], change: Callable[[Tensor], Tensor]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """Of keywords, it is the one that `forward` names first, in whatever order a caller gives them."""
+    if args:
+        return (change(args[0]), *args[1:]), kwargs
+    forward = (model.model if isinstance(model, Standardized) else model).forward
+    name = next(each for each in (*inspect.signature(forward).parameters, *sorted(kwargs)) if each in kwargs)
+    return args, kwargs | {name: change(kwargs[name])}
 
 
 def clamps_in(model: nn.Module) -> list[Clamp]:

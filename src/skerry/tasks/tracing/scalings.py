@@ -11,7 +11,7 @@ from torch.nn import functional as F
 
 from skerry.formats.structure import SCALES_PREFIX, Scaling
 from skerry.tasks.batchnorm import BatchNorm, is_standard
-from skerry.tasks.scaling.standardized import Standardized
+from skerry.tasks.scaling.standardized import Standardized, Units
 from skerry.tasks.tracing.recorder import Port
 from skerry.tasks.tracing.wiring import Wiring
 
@@ -24,25 +24,27 @@ MOST_FEATURES = 4096  # more are hardly readings of different kinds, and their s
 
 def scalings(model: nn.Module, wiring: Wiring, copies: dict[str, str]) -> tuple[Scaling, ...]:
     """A frozen layer keeps the units that it was trained in, unless it is a copy of one that is scaled."""
-    if isinstance(model, Standardized):
-        return stated_scalings(model)
-    found = []
-    for scaling in _of_trained_layers(model, wiring, bool(copies)):
+    found = [*stated_scalings(model)] if isinstance(model, Standardized) else []
+    stated = {each.outputs for each in found}
+    for scaling in (each for each in _of_trained_layers(model, wiring, bool(copies)) if each.outputs not in stated):
         twins = [copy for copy, original in copies.items() if original == scaling.weights[0][0]]
         for path in (twin.rpartition(".")[0] for twin in twins):
             weights = _weights(path, model.get_submodule(path))
             scaling = replace(scaling, modules=(*scaling.modules, path), weights=(*scaling.weights, *weights))
-        found.append(scaling)
+        found.append(replace(scaling, raw_loss=scaling.outputs))
     return tuple(found)
 
 
 def stated_scalings(model: Standardized) -> tuple[Scaling, ...]:
     def of(path: str, size: int, outputs: bool) -> Scaling:
         weights = ((f"{path}.weight", f"{path}.bias"),)
-        return Scaling(f"{SCALES_PREFIX}{path}", (path,), weights, size, outputs, groups=1 if outputs else size)
+        groups = 1 if outputs else size
+        return Scaling(f"{SCALES_PREFIX}{path}", (path,), weights, size, outputs, groups=groups, raw_loss=True)
 
     both = {"features": model.features, "targets": model.targets}
-    return tuple(of(path, len(units.bias), path == "targets") for path, units in both.items() if units)
+    return tuple(
+        of(path, len(units.bias), path == "targets") for path, units in both.items() if isinstance(units, Units)
+    )
 
 
 def _of_trained_layers(model: nn.Module, wiring: Wiring, has_copies: bool) -> Iterator[Scaling]:

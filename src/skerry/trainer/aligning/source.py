@@ -7,6 +7,7 @@ from typing import Any
 
 from skerry.fleet.bundle import Bundle
 from skerry.passes.source.task_gradients import TaskGradients
+from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.trainer.intake import Intake
 from skerry.trainer.loss_check import LossCheck
 from skerry.trainer.optimizers import OptimizerWatch
@@ -38,10 +39,11 @@ class GradientSource:
             self._reporter.doubt = gradients.doubt
 
     def check_loss(self, on_problem: Callable[[str], None]) -> None:
-        """From now on, unless the loop has stated its loss or the run has no passes."""
-        if (loop := self.loop) and not (loop.states_its_loss or self._check) and self._bundle.plan.align:
+        """From now on, unless the loop has stated its loss, or neither passes nor raw targets depend on it."""
+        matters = (aligns := bool(self._bundle.plan.align)) or LossScale.of(self._trainee.model).is_needed
+        if (loop := self.loop) and not (loop.states_its_loss or self._check) and matters:
             twin = partial(private_model, self._bundle, loop.task, self._trainee.model)
-            self._check = LossCheck(self._trainee.model, twin, loop.loss, on_problem)
+            self._check = LossCheck(self._trainee.model, twin, loop.loss, on_problem, aligns=aligns)
 
     def batches(self, loader: Any) -> Iterator[Any]:
         """Those to train on."""

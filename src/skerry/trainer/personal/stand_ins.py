@@ -21,7 +21,6 @@ from skerry.learning.structure import tables_of
 from skerry.tasks.contract import Parts
 from skerry.tasks.conversion import scalers_of
 from skerry.tasks.objective import Objective
-from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import buffers_kept, eagerly
 
 STAND_IN_ROWS, TUNING_BATCHES, CHECKING_BATCHES = 32, 64, 48  # of each kind
@@ -138,9 +137,6 @@ class StandIns:
 
         args, kwargs = with_leaves(call := (real.args, real.kwargs), map(moved, leaves(call)))
         with ExitStack() as hooks, buffers_kept(self._model), eagerly():
-            for scaler in (each for each in scalers_of(self._model) if isinstance(each, OutputScaler)):
-                scaler.balances = False  # `_drift` takes the units out itself
-                hooks.callback(setattr, scaler, "balances", True)
             for table in tables_of(self._model):
                 hooks.enter_context(table.register_forward_hook(lambda _, __, values: moved(values)))
             outputs = self._objective.contract.scores(self._model(*args, **kwargs)).float()
