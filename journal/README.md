@@ -755,3 +755,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A refresh did without what only steps show](bug-refresh-takes-no-step.md)
 - [Orders went by a wrong clock, and the tools forgot them](bug-orders-of-0-15.md)
 - [A class or a site outside the average was missing from the next run's record](bug-record-omits-those-outside-the-average.md)
+- [An admitted site's classes were lost in silence, so such sites no longer train](bug-admitted-sites-lose-their-classes.md)

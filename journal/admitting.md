@@ -2,6 +2,8 @@
 
 **Decision:** such sites are *associates*. They stand outside the cells, with indexes after the members'. Each is attached to one cell, which records its bytes and gives it the result. An admitted site brings its own signed admission.
 
+**Admitted sites no longer train.** The parts below on their passes and scores describe code that [was taken out](bug-admitted-sites-lose-their-classes.md).
+
 ## The problem
 
 A site without labels had to be a member, so it voted, kept copies, was waited for, and ended as excluded with status 3. A new row was refused once the run had begun, since the roster is in the plan's digest.

@@ -31,7 +31,7 @@ def check_associates(fleet: Fleet) -> None:
 def run_seed(seed: int, *, whole: bool = False, steer: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"associates {seed}")
     setting = with_seating((visit_faults if whole else scenario).draw_setting(random), seed)
-    admitted = random.sample(["trains", "trains", *ROLES], random.randint(1, 3))
+    admitted = random.sample(ROLES, random.randint(1, 3))
     setting = replace(setting, roles=tuple(random.choices(ROLES, k=random.randrange(4))), admitted=tuple(admitted))
     with simulate(plan := setting.plan(), seed, parts=random.randint(1, 12)) as fleet:
         fleet.network.whole_gossip, fleet.timeline.burst_s = True, random.choice(BURSTS_S)

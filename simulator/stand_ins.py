@@ -20,7 +20,6 @@ from skerry.daemon.trainer_server import COMEBACK_S
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.merge.desk import Desk
 from skerry.merge.learner import Gossiped, NothingToContribute, Trained
@@ -232,9 +231,6 @@ class StandInLearner:
 
     async def is_average_sound(self) -> bool:
         return True
-
-    async def stake(self) -> Meeting:
-        return Meeting(weight_of(self._site), 1, self._trained(0).classes)
 
     async def new_refusal(self, rows: int) -> int:
         return await self.refusals.get()

@@ -1,23 +1,20 @@
 """Roles and prices in the roster, and a new row during a run, through the commands that an operator types."""
 
-import runpy
 import shutil
 import time
 
 import pytest
-from safetensors.torch import load_file
 
 from skerry.tensors.files import read_manifest
 from tests.ops.projects import SITES, await_passes, skerry, skerry_json
 from tests.ops.test_pinning import contents, edit
 from tests.trainer.sites import free_ports, wait_until
 
-ONLY_THE_NEW_SITE_HAS_CLASS_5 = """
+ONLY_MEMBERS_READ_ROWS = """
 
 def site_data(site):
-    assert site.name != "reader"
-    class_mix = torch.tensor([1.0, 1, 1, 1, 1, 4 * (site.name == "new")])
-    return _made_up_rows(2000, class_mix, seed=1 + site.index)
+    assert site.name not in ("reader", "new")
+    return _made_up_rows(2000, torch.ones(CLASSES), seed=1 + site.index)
 """
 
 
@@ -25,13 +22,6 @@ def add_row(project, name, role="", budget="", price=""):
     roster = project.folder / "sites.csv"
     text = roster.read_text().replace("region\n", "region,role,budget,price\n", 1)
     roster.write_text(f"{text}{name},127.0.0.1:{free_ports(1)[0]},,{role},{budget},{price}\n")
-
-
-def recall(project, path, label):
-    task = runpy.run_path(project.folder / "task.py")
-    model, (features, labels) = task["build_model"](), task["heldout"]()
-    model.load_state_dict(load_file(path))
-    return 100 * (model(features[labels == label]).argmax(1) == label).float().mean().item()
 
 
 @pytest.fixture
@@ -45,7 +35,7 @@ def live(project, monkeypatch):
 
 
 @pytest.mark.parametrize("turns", ["sketch", "whole"])
-def test_a_class_that_only_an_admitted_site_has_is_learned_and_receivers_get_the_same_file(project, turns):
+def test_admitted_sites_and_receivers_get_the_same_file_and_shape_none_of_it(project, turns):
     members = [*SITES, *"abcd" * (turns == "whole")]
     for name in members[len(SITES) :]:
         add_row(project, name)
@@ -54,7 +44,7 @@ def test_a_class_that_only_an_admitted_site_has_is_learned_and_receivers_get_the
         add_row(project, "shore", "relays", "unmetered")
         project.add("merge", 'turns = "whole"\ncell_size = 4')
     with (project.folder / "task.py").open("a") as task:
-        task.write(ONLY_THE_NEW_SITE_HAS_CLASS_5)
+        task.write(ONLY_MEMBERS_READ_ROWS)
     project.set(start="in 1 s", duration="1 h", budget="4 MB")
     project.add("training", 'checkpoint_every = "1 s"')
     project.add("merge", 'grace = "1 min"')
@@ -78,31 +68,23 @@ def test_a_class_that_only_an_admitted_site_has_is_learned_and_receivers_get_the
         project.processes[name].kill()
         project.processes[name].wait()
         project.start(name)
-    for name in members:  # a hardly trained average still guesses class 5
+    for name in members:
         wait_until(lambda name=name: (project.status(name).get("trainer", {}).get("checkpoint_steps") or 0) >= 24, name)
-    wait_until(lambda: project.status("new").get("trainer", {}).get("state") == "aligning", "the new site's trainer")
     assert "Problem" not in skerry("status", project.observer) + skerry("status", project.site("reader"))
     skerry("finish", project.observer)
     await_passes(project.site("east"))
     project.start("late")
 
-    for name in "reader", "late", *["shore"] * (turns == "whole"):
+    for name in "reader", "new", "late", *["shore"] * (turns == "whole"):
         assert f"{name} received the result" in project.wait(name)
     result = project.folder / "result"
     skerry("fetch", project.observer, "--out", result, "--wait", "--audit", 1)
-    assert "new shaped the result" in project.stop("new")
-    assert "Receiving reader, late: finished" in " ".join(skerry("status", project.observer).split())
+    assert "Receiving reader, new, late: finished" in " ".join(skerry("status", project.observer).split())
     verdict = " ".join(skerry("verify", result).split())
-    assert (
-        f"{len(members) + 1} of {len(members) + 1} sites report this model" in verdict and "not judged" not in verdict
-    )
+    assert f"{len(members)} of {len(members)} sites report this model" in verdict and "not judged" not in verdict
     manifest, final = read_manifest(result / "final.safetensors"), (result / "final.safetensors").read_bytes()
-    assert {*manifest.shaped_by} == {*members, "new"} and not manifest.excluded
+    assert {each.site for each in manifest.contributors} == {*members} >= {*manifest.shaped_by}
     assert all((project.site(name) / "final.safetensors").read_bytes() == final for name in (*planned, "new", "late"))
-    assert (
-        recall(project, result / "average.safetensors", 5) < 30
-        and recall(project, result / "final.safetensors", 5) > 80
-    )
     assert project.status("reader")["bytes_spent"] < 0.1 * project.status("north")["bytes_spent"]
 
 
@@ -114,7 +96,7 @@ def test_a_new_row_keeps_the_plan_and_the_places_of_all_earlier_rows(live):
     assert "Admitted to the run: first." in live.provision()
     assert "Admitted" not in live.provision()
     assert [live.bundle(name).index for name in ("north", "reader", "new", "first")] == [0, 4, 5, 6]
-    assert live.bundle("first").plan.digest == plan.digest and live.bundle("new").place == (4, 5)
+    assert live.bundle("first").plan.digest == plan.digest and not live.bundle("new").has_rows
     live.set(name="next month", start="in 2 h")
     live.provision()
     assert [site.name for site in live.bundle("new").plan.sites] == [*SITES, "new"]
@@ -194,9 +176,7 @@ def test_a_salvage_keeps_the_admitted_sites_unless_it_is_told_to_go_without(live
     options = "--name", "again", "--start", "in 1 h", "--without", "gone", "--without", "reader"
     skerry("salvage", live.fleet, "--out", live.out, *options)
     new = live.bundle("new")
-    assert (
-        new.plan.name == "again" and new.is_associate and (new.settings.stuck.index, new.settings.stuck.count) == (4, 5)
-    )
+    assert new.plan.name == "again" and new.is_associate
     assert [site.name for site in new.plan.everyone] == [*SITES, "new"]
     live.set(name="again")
     live.provision()
@@ -232,12 +212,12 @@ def test_doctor_says_what_an_admitted_site_will_do_and_what_it_cannot_check(live
     add_row(live, "new")
     live.provision()
     said = " ".join(skerry("doctor", live.site("new"), "--wait", "0 s").split())
-    assert "takes part in the passes only" in said and "learn this site's address when its node starts" in said
+    assert "a site that receives needs none" in said and "learn this site's address when its node starts" in said
 
 
 def test_doctor_asks_no_data_of_a_site_that_receives(project):
     add_row(project, "reader", "receives")
     with (project.folder / "task.py").open("a") as task:
-        task.write(ONLY_THE_NEW_SITE_HAS_CLASS_5)
+        task.write(ONLY_MEMBERS_READ_ROWS)
     project.provision()
     assert "a site that receives needs none" in skerry("doctor", project.site("reader"), "--wait", "0 s")

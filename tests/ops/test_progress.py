@@ -7,7 +7,7 @@ from skerry.formats.current import Current, Sums, recent_passes
 from skerry.formats.tally import Tally
 from skerry.ops.progress import so_far, so_far_rows
 from skerry.ops.watch.pacing import Account, Pace, share_bytes
-from skerry.ops.watch.page import Page, render
+from skerry.ops.watch.page import Page
 from tests.ops.test_status import snapshot
 from tests.ops.watched import Fleet, current_of, plan_of
 
@@ -87,14 +87,3 @@ def test_a_long_pause_is_not_taken_for_a_missed_deadline_and_leaves_looks_for_th
     sight = fleet.run(271, 1800, pause)
     assert Page(sight, fleet.now_s).notice is None and sight.pace.plan.duration_s == 272 * 3600
     assert sum(map(len, fleet.asked.values())) > asked + 8
-
-
-def test_an_admitted_site_is_watched_and_its_class_is_in_the_score():
-    members = plan_of(4)
-    fleet = Fleet(replace(members, admitted=(replace(members.sites[0], name="new", role="trains"),)))
-    for site in range(5):
-        fleet.changes[site]["current"] = current_of(7, (None, 40) if site == 4 else (90, None))
-    sight = fleet.run(60)
-    assert sight.overview.associates == {"new": "aligning"} and len(sight.overview.sites) == 4
-    assert [each.recall for each in sight.overview.so_far.recalls] == [40, 90]
-    assert 'title="new: aligning"' in render(sight, fleet.now_s, "new")

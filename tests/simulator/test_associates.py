@@ -4,13 +4,10 @@ import msgspec
 import pytest
 
 from simulator import associates, orders
-from simulator.healing import FAULTS
 from simulator.plans import HOUR_S, planned_passes
 from skerry.budget.meter import Purpose
 from skerry.formats.orders import Extend
 from tests.simulator.telling import DAY_S, run_to, status, story
-from tests.simulator.test_ending import KINDS, fleet_of, shipped, waits
-from tests.simulator.test_holding import HELD, hold, own_classes  # noqa: F401
 
 SKETCHED = {"sites": 6, "passes": 32, "steps": 4}
 TURNS = {"sites": 12, "cell_size": 4, "passes": 24, "steps": 4}
@@ -22,56 +19,9 @@ def sent_bytes(fleet, site):
     return fleet.network.sent_bytes[site].total()
 
 
-@PASSES
-def test_an_admitted_site_is_in_most_passes_though_it_loses_its_disk_and_scores_the_result(setting):
-    with story(admitted=("trains",), **setting) as (fleet, trouble):
-        new = setting["sites"]
-        fleet.start(fleet.machines[new])
-        run_to(fleet, "cutoff")
-        trouble.crash(new, disk="empty")()
-    manifest = fleet.finals[0].manifest
-    assert f"site-{new}" in manifest.shaped_by and not manifest.excluded and len(manifest.contributors) == new
-    assert fleet.annals.passes_of(new) > 0.6 * fleet.annals.passes_of(0)
-    assert [each.fields["outcome"] for each in fleet.events("finished", new)] == ["shaped"]
-    assert fleet.events("assessed", new) and manifest.withheld.sites == new + 1
-
-
-@pytest.mark.parametrize("setting", [TURNS, WHOLE], ids=["turns", "whole"])
-def test_a_site_that_is_admitted_amid_the_passes_joins_them_and_may_die_in_them(setting):
-    with story(admitted=("trains",), **setting) as (fleet, trouble):
-        run_to(fleet, "averaged")
-        fleet.run_for(fleet.plan.align.expected_s / 8)
-        fleet.start(fleet.machines[12])
-        assert fleet.run_until(lambda: fleet.annals.passes_of(12) >= 2, HOUR_S)
-        trouble.die(12)
-    manifest = fleet.finals[0].manifest
-    assert "site-12" in manifest.shaped_by and not manifest.cut_short and not manifest.unheard
-
-
-@KINDS
-@pytest.mark.parametrize("fault", ["offline", "power", "dies"])
-def test_spare_time_goes_to_an_admitted_site_with_a_class_of_its_own(own_classes, whole, cells, fault):  # noqa: F811
-    with fleet_of(whole, cells, spare_models=1, admitted=("trains",)) as (fleet, trouble):
-        fleet.start(fleet.machines[new := 4 * cells])
-        while fleet.annals.passes_of(new) < 2:
-            fleet.run_for(1)
-            assert fleet.now_s < DAY_S
-        heal = trouble.die(new) if fault == "dies" else FAULTS[fault](trouble, [new])
-        passes, own = hold(fleet), fleet.annals.passes_of(new)
-        fleet.run_for(200)
-        assert fleet.annals.most_passes <= passes + 1
-        if heal:
-            heal()
-            fleet.run_for(300)
-            assert HELD not in waits(fleet)
-        run_to(fleet, "aligned")
-        assert fleet.now_s < fleet.plan.duration_s and (fleet.annals.passes_of(new) > own + 2) == bool(heal)
-        assert shipped(fleet) >= planned_passes(fleet.plan) - 1
-
-
 @pytest.mark.parametrize("setting", [SKETCHED, WHOLE], ids=["one cell", "whole"])
 def test_sites_that_are_admitted_to_a_paused_run_obey_its_orders(setting):
-    with story(admitted=("trains", "receives"), **setting) as (fleet, _):
+    with story(admitted=("receives", "receives"), **setting) as (fleet, _):
         run_to(fleet, "averaged")
         paused = orders.pause(fleet, [0])
         orders.give(fleet, 1, Extend(HOUR_S, 2 * fleet.plan.sites[0].budget_bytes))
@@ -83,7 +33,7 @@ def test_sites_that_are_admitted_to_a_paused_run_obey_its_orders(setting):
         orders.resume(fleet, [2], paused)
         fleet.run_for(60)
         orders.check_orders(fleet)
-    assert f"site-{setting['sites']}" in fleet.finals[0].manifest.shaped_by and fleet.machines[-1].final
+    assert all(machine.final for machine in fleet.machines[-2:])
 
 
 @pytest.mark.parametrize("gone", ["hosts", "members"])

@@ -12,7 +12,7 @@ from skerry.cell.excuses import Excuses
 from skerry.cell.run_task import RunTask
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
-from skerry.formats.plan import Plan, SiteRole
+from skerry.formats.plan import Plan
 from skerry.net.health import CellState, Health
 from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
@@ -46,9 +46,9 @@ class Context:
     def is_associate(self) -> bool:
         return self.me >= len(self.plan.sites)
 
-    def associates(self, role: SiteRole | None = None) -> list[int]:
+    def associates(self) -> list[int]:
         """Of this site's cell."""
-        return list(self.peers.directory.associates(self.topology.cell_of(self.me), role))
+        return list(self.peers.directory.associates(self.topology.cell_of(self.me)))
 
     @property
     def health(self) -> Health:

@@ -40,9 +40,7 @@ def _conclusion(bundle: Bundle, snapshot: Snapshot) -> str:
     if site.model_digest is None:
         return f"{site.site} stopped before the merge ended, with its outcome {site.outcome}. Run it again to resume."
     part = f"was excluded: {site.reason}" if site.outcome == "excluded" else "contributed"
-    part = {"received": "received the result", "shaped": "shaped the result in its passes"}.get(site.outcome, part)
-    if site.outcome == "received" and bundle.has_rows:
-        part += ", but was in none of its passes"
+    part = "received the result" if site.outcome == "received" else part
     own, made, name = "", site.site_model, bundle.site_model_path.name
     if made and made.kept:
         own = f" {name} holds {made.words}."

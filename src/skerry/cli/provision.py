@@ -22,8 +22,9 @@ MENDED = (
     "add nothing to the model until they have it too. If the edit is not for this run, undo it and provision again."
 )
 ADMITTED = (
-    "Admitted to the run: {}. Start each with its bundle, and it tells the other sites, which need no new one. "
-    "Copy the observer's bundle again, and back up the authority."
+    "Admitted to the run: {}. Each gets the final model, and can train only from the next run on. Start each with its "
+    "bundle, and it tells the other sites, which need no new one. Copy the observer's bundle again, and back up the "
+    "authority."
 )
 KEPT = " Sites keep what they have learned. If the model is now to learn something else, give the run a new name."
 
@@ -51,8 +52,6 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     warn_of_change(earlier, plan)
     if new := (plan.admitted or ())[len((earlier and earlier.plan.admitted) or ()) :]:
         click.echo(ADMITTED.format(list_names([site.name for site in new])), err=True)
-        if not plan.align and any(site.has_rows for site in new):
-            click.echo("This run has no passes, so a new site only gets the final model.", err=True)
     elif plan.start_unix_s + plan.cutoff_s < time.time():
         click.echo("This run is past its cutoff. To train afresh, give it a new name in the fleet file.", err=True)
     if replace:

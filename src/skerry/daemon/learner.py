@@ -107,11 +107,6 @@ class FolderLearner:
                 return Gossiped(met, share if label.age is None else label.age, gone)
         return Gossiped(gone=gone)
 
-    async def stake(self) -> Meeting:
-        while not (stake := self._trainer.stake):
-            await self._trainer.wait_for(lambda: bool(self._trainer.stake), None)
-        return stake
-
     async def inherited(self) -> dict[int, int]:
         listed, names = dict[str, int](), [site.name for site in (*self._bundle.plan.sites, *await self._left_out())]
         with suppress(OSError, BadInput):

@@ -42,9 +42,9 @@ class Linger:
 
     async def with_model(self, last_served_at: Callable[[], float]) -> None:
         context, merge = self._context, self._context.plan.merge
-        if context.is_associate:  # it stays to tell its hosts, who would wait for it, and with rows also for `fetch`
+        if context.is_associate:  # it stays to tell its hosts, who would wait for it
             await race(self._tell_hosts(), asyncio.sleep(merge.grace_s))
-            return await asyncio.sleep(merge.linger_s * context.plan.site(context.me).has_rows)
+            return
 
         async def stay() -> None:
             await context.peers.may_call_others.wait()  # or they would not know that it is there

@@ -96,7 +96,7 @@ class Router:
                 raise Refusal("this site has yet to hear of the caller's admission")
             case m.Pull():
                 return
-            case m.Join() | m.Witness() | m.Barred() | m.Stake() if peer in self._context.associates():
+            case m.Join() | m.Witness() if peer in self._context.associates():
                 return
             case _ if (
                 isinstance(request, m.Gossip | m.PullParent | m.AskFlaw | m.Relay | AlignRequest | VisitRequest)
@@ -137,8 +137,6 @@ class Router:
                 return await self._voter.vote(peer, request)
             case m.Barred():
                 self._merge.sealing.bars.note(peer, request.is_barred)
-            case m.Stake() if peer in self._context.associates():
-                self._peers.stakes[peer] = request.rows
             case m.Refused():
                 self._merge.commit.refusals.note(peer, max(0, request.rows))
                 return True

@@ -23,7 +23,7 @@ from skerry.daemon.router import Router
 from skerry.errors import NoModel
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Exclusion, Manifest
-from skerry.formats.messages import Request, Stake
+from skerry.formats.messages import Request
 from skerry.formats.orders import Admit
 from skerry.formats.plan import Plan
 from skerry.formats.status import Outcome, Phase, SiteStatus, Waiting
@@ -45,8 +45,6 @@ REDIAL = "a pause before it calls again, as its calls kept failing"
 RESUME = "`skerry resume`, as the run is paused"
 SPENT = "a new run, as its budget is spent"
 NO_MODEL = "every site was excluded, so there is no model; each site's log says why"
-
-STAKE_PATIENCES = 16
 
 
 class Site:
@@ -154,16 +152,6 @@ class Site:
             extended_s=self.clock.terms.by_s,
         )
 
-    async def _tell_stake(self) -> None:
-        """Again and again during the passes, since a member forgets it in a restart."""
-        peers, stake = self.peers, Stake(await self._host.learner.stake())
-        await self.caught_up.wait()
-        peers.stakes[self._context.me] = stake.rows
-        while not peers.standing.sealed:
-            peers.tell(self._context.members, stake, Purpose.UPKEEP)
-            await asyncio.sleep(STAKE_PATIENCES * self._context.patience_s)
-            await until(lambda: peers.averaged or peers.standing.averaged, peers.changed)
-
     def _note_admissions(self) -> None:
         for admission in self.orders.deeds(Admit):
             if admission.index not in self.peers.directory:
@@ -181,8 +169,6 @@ class Site:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
         self._tasks.spawn(self.order.keep_spreading())
         self._tasks.spawn(self._task_news.run())
-        if self._context.me in self._context.associates("trains"):
-            self._tasks.spawn(self._tell_stake())
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())
@@ -273,9 +259,7 @@ class Site:
             previous, logged = waiting, lasting
 
     def _outcome_of_associate(self) -> Outcome:
-        if not (self.manifest and self._context.is_associate):
-            return "unknown"
-        return "shaped" if self._context.name(self.index) in self.manifest.shaped_by else "received"
+        return "received" if self.manifest and self._context.is_associate else "unknown"
 
     def _phase(self) -> Phase:
         if self.finished.is_set():

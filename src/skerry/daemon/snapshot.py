@@ -123,7 +123,6 @@ def speak_for_fleet(plan: Plan, manifest: Manifest | None, sites: Collection[str
 def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> Scorecard | None:
     """Likewise, with the sites' own evidence and its suspects."""
     names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
-    names += [name for name in (sealed.shaped_by if sealed else ()) if name not in names]  # admitted sites
     card = (sealed.scorecard if sealed else None) or scorecard(_pooled(reports), plan.training, names)
     card = completed(card, evidence := {each.site.site: each.evidence for each in reports}, names)
     card = with_exclusions(card, _excluded(sealed, reports))

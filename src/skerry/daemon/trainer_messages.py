@@ -9,7 +9,6 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import TrainerStatus
-from skerry.formats.traces import Meeting
 from skerry.merge.align.dialogue import Offer, Order
 
 LINK_VERSION = zlib.crc32(metadata.version("skerry").encode())  # so that no daemon outlives an upgrade unnoticed
@@ -29,7 +28,6 @@ class Report(Struct, tag=True):
     """Sent at every change of state, and often enough in between to show that the trainer is alive."""
 
     status: TrainerStatus
-    stake: Meeting | None = None  # of an admitted site
 
 
 class Event(Struct, tag=True):

@@ -23,7 +23,6 @@ from skerry.errors import RunFailed
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.task_version import task_problem
-from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.align.dialogue import Errand, Offer
 from skerry.merge.align.turns.trainer_port import TrainerPort
@@ -61,7 +60,6 @@ class TrainerServer:
         self.awake_s = AwakeClock(TICK_S, lambda: time.monotonic())  # a trainer sleeps with its machine
         self.has_process = False  # the supervisor runs one, and watches it
         self.is_idle = False  # the trainer's process has lately used no processor time
-        self.stake: Meeting | None = None
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
         self._answered: asyncio.Future[Offer | None] | None = None  # by the trainer's next offer
@@ -266,8 +264,8 @@ class TrainerServer:
     def _handle(self, message: messages.FromTrainer) -> None:
         self._heard_at_s = self.awake_s()
         match message:
-            case messages.Report(status, stake):
-                self.is_idle, self.stake = False, stake
+            case messages.Report(status):
+                self.is_idle = False
                 before = self._status  # which may be that of an earlier trainer
                 if status.state == "training" and status.steps > before.steps:
                     self._first_failed_at_s = math.inf

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import count, takewhile
 
 from skerry.fleet.cells import Topology
-from skerry.formats.plan import Plan, SitePlan, SiteRole
+from skerry.formats.plan import Plan, SitePlan
 
 
 class Directory(dict[int, SitePlan]):
@@ -22,10 +22,10 @@ class Directory(dict[int, SitePlan]):
         """As far as it has heard of them all."""
         return [self[index] for index in takewhile(self.__contains__, count())]
 
-    def associates(self, cell: int | None = None, role: SiteRole | None = None) -> Iterator[int]:
-        """Of this cell, and with this role. None stands for any."""
+    def associates(self, cell: int | None = None) -> Iterator[int]:
+        """Of this cell, or of any."""
         for index in range(self._members, max(self) + 1) if len(self) > self._members else ():
-            if index in self and cell in (None, self._topology.cell_of(index)) and role in (None, self[index].role):
+            if index in self and cell in (None, self._topology.cell_of(index)):
                 yield index
 
     def hosted_by(self, member: int) -> list[int]:

@@ -198,12 +198,6 @@ class Bundle:
     def has_rows(self) -> bool:
         return self.index != OBSERVER and self.plan.site(self.index).has_rows
 
-    @property
-    def place(self) -> tuple[int, int]:
-        """Among the sites that have rows, and how many those are. An admitted site comes last."""
-        before = sum(site.has_rows for site in self.plan.everyone[: self.index]) if self.is_associate else self.index
-        return before, max(before + 1, len(self.plan.sites))
-
     def check_task(self) -> None:
         """Comes before the task is imported. Only once, since a later bundle may be copied in while a trainer runs."""
         if self.settings.task_files == {} and self.settings.task.startswith(f"{TASK_DIR}/") and not self.settings.stuck:

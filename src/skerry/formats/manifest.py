@@ -108,7 +108,6 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     task: str = ""  # the digest of the version by which the sites judged
     unheard: Unheard | None = None  # these two are as in the manifest
     keeps_parent: bool = False
-    admitted: dict[int, str] = {}  # the names of the associates that shaped those two models
 
     @property
     def site(self) -> int:
@@ -325,7 +324,7 @@ def final_manifest(
     seal = seal or Seal(None)
 
     def described(chosen: Candidate, before: float | None = None, after: float | None = None) -> Correction:
-        names = tuple(seal.admitted.get(site) or plan.sites[site].name for site in chosen.shapers)
+        names = tuple(plan.sites[site].name for site in chosen.shapers)
         return Correction(chosen.digest.hex(), seal.passes, chosen.passes - chosen.undone, before, after, names)
 
     losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)

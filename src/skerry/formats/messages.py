@@ -12,7 +12,7 @@ from skerry.formats.orders import Order, Seconds
 from skerry.formats.plan import OBSERVER
 from skerry.formats.status import Phase
 from skerry.formats.task_version import TaskVersion
-from skerry.formats.traces import Meeting, Traces
+from skerry.formats.traces import Traces
 from skerry.formats.visit_messages import Fetch, VisitRequest, Wanted
 from skerry.formats.withheld import Withheld
 
@@ -341,10 +341,6 @@ def urgency_of(request: "Request") -> Urgency:
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
 
-class Stake(Message, frozen=True, tag=97):
-    rows: Meeting  # and classes, of an admitted site, which has no record
-
-
 class Refused(Message, frozen=True, tag=98):
     rows: int  # all of the caller's, if the run's scales do not suit them. The answer is True
 
@@ -368,7 +364,6 @@ Request = (
     | PullParent
     | Survey
     | Barred
-    | Stake
     | Refused
     | Assess
     | Relay

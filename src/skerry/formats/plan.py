@@ -36,7 +36,7 @@ class SitePlan(Struct, frozen=True):
 
     @property
     def has_rows(self) -> bool:
-        return self.role in (UNSET, "trains")
+        return self.role is UNSET
 
     @property
     def billed_budget_bytes(self) -> int:

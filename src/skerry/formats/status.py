@@ -16,7 +16,7 @@ Phase = Literal[
     "catching_up", "waiting_for_start", "training", "waiting_for_model", "storing", "summing", "spreading", "aligning",
     "sealing", "finished",
 ]  # fmt: skip
-Outcome = Literal["unknown", "contributed", "excluded", "received", "shaped"]  # the last two are an associate's
+Outcome = Literal["unknown", "contributed", "excluded", "received"]  # the last is an associate's
 
 
 class Waiting(Struct, frozen=True):

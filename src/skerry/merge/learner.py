@@ -79,9 +79,6 @@ class Learner(Protocol):
     async def gossiped(self, share: float) -> Gossiped:
         """As far as the site's disk says. At most this `share` of the planned training can have taken place."""
 
-    async def stake(self) -> Meeting:
-        """An admitted site's rows and classes, once its trainer has counted them."""
-
     async def inherited(self) -> dict[int, int]:
         """The sites' weights in the model that the run started from, if this site has that file.
 

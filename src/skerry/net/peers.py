@@ -27,7 +27,6 @@ from skerry.fleet.associates import Directory
 from skerry.fleet.cells import Topology
 from skerry.formats.messages import Hello, Join, Request, Standing, goes_on_in_a_pause, urgency_of
 from skerry.formats.plan import Plan
-from skerry.formats.traces import Meeting
 from skerry.net.health import Health, Pace
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.transport import Interrupted, Parcel, Refusal, Replaced, Transport, Unreachable
@@ -82,7 +81,6 @@ class Peers:
         self.short: set[int] = set()
         self.is_cell_leaving = False
         self.standings: dict[int, Standing] = {}  # the latest of each peer
-        self.stakes: dict[int, Meeting] = {}  # of admitted sites, kept while those restart
         self.standing = Standing(slow=me in slow)  # our own
         self.on_standing: Callable[[Standing], None] = lambda _: None  # a peer's
         self.on_orders: Callable[[int, int], None] = lambda _, __: None  # a peer, and the mark in its standing

@@ -1,4 +1,4 @@
-"""Rows that were added to the roster of a run that has begun. They change nothing of its plan."""
+"""Rows that were added to the roster of a run that has begun. They change nothing of its plan, and do not train."""
 
 import asyncio
 import dataclasses
@@ -44,7 +44,8 @@ def pinned_with_admissions(fleet: Fleet, observer: Path, task_files: Mapping[str
     record = pinned(dataclasses.replace(fleet, sites=sites, associates=associates), observer, task_files)
     plan, model_bytes = record.plan, record.plan.layout.model_bytes
     before = max((each.admitted or () for each in plans if each == plan), key=len, default=())
-    rows = {s.name: site_plan(s, model_bytes, s.role) for s in fleet.everyone if s.name not in planned}
+    added = (s for s in fleet.everyone if s.name not in planned)
+    rows = {s.name: site_plan(s, model_bytes, "relays" if s.role == "relays" else "receives") for s in added}
     if rows.keys() != {site.name for site in before}:
         before = _corrected(fleet, plan, before, _admitted_by_the_sites(observer, plan))
     known = [rows.pop(site.name) for site in before if site.name in rows]

@@ -117,9 +117,6 @@ async def fetch(
                 await asyncio.sleep(pause_s)
         with _downloading(observer, out, progress) as downloader:
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
-        if admitted := [n for n, site in enumerate(plan.everyone) if site.role and site.name in manifest.shaped_by]:
-            fresh |= (await observer.inspect(SUMMARY, admitted))[0]
-            write_atomically(out.summaries_path, msgspec.json.encode(summaries := _renewed(summaries, fresh)))
         if wait:  # last, since the sites that serve the model may leave meanwhile
             fresh = await _ask_again(
                 observer, fresh, lambda each: each.score or each.evidence, len(fresh), "the scores", say

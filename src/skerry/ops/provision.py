@@ -140,8 +140,7 @@ def unrecorded_salvage(fleet: Fleet, out: Path, name: str) -> Record | None:
 
 def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePlan]) -> Inputs:
     places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
-    with_rows = enumerate(site for site in stuck.everyone if site.has_rows)
-    places |= {site.name: (index, max(index + 1, len(stuck.sites))) for index, site in with_rows}
+    places |= {site.name: (index, len(stuck.sites)) for index, site in enumerate(stuck.sites)}
     names = {site.name for site in sites}
     gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
     data = {site.name: site.data for site in fleet.everyone} | inputs.data

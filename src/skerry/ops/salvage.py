@@ -133,7 +133,7 @@ def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[Sites, 
     if len(sites) < FEWEST_SITES:
         raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
     admitted = {site.name for site in plan.admitted or ()} - {site.name for site in sites}
-    joining = (replace(site, role="trains") for site in spares if site.name in admitted)
+    joining = (replace(site, role="receives") for site in spares if site.name in admitted)
     return tuple(sites), tuple(site for site in (*today.associates, *joining) if site.name not in gone)
 
 

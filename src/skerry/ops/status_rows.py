@@ -35,14 +35,10 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         yield "Order", f"to end training at {format_duration(site.ordered_cutoff_s)}"
     steps = f"{trainer.steps:,}" + (f" of {plan.training.steps:,}" if plan.training.steps else "")
     learning = f"loss {figure(trainer.loss)}, drift {figure(trainer.drift)}, {trainer.exchanges:,} exchanges"
-    role = next((each.role for each in plan.everyone if each.name == site.site), None)
-    if role in ("receives", "relays"):
+    if role := next((each.role for each in plan.everyone if each.name == site.site), None):
         yield "Role", role
     else:
-        yield (
-            "Training",
-            f"{words(trainer.state)}, " + ("admitted for the passes" if role else f"{steps} steps, {learning}"),
-        )
+        yield "Training", f"{words(trainer.state)}, {steps} steps, {learning}"
     yield from (("Files", note) for note in trainer.data_notes)
     purposes = ", ".join(f"{name} {format_bytes(sent)}" for name, sent in site.bytes_by_purpose.items() if sent)
     cap = "without a cap" if is_unmetered(site.budget_bytes) else f"of {format_bytes(site.budget_bytes)} spent"
@@ -80,7 +76,7 @@ def site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
 
 def fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     yield "Run", f"{plan.name}: {len(fleet.sites)} of {len(plan.sites)} sites answered"
-    for role, label in ("trains", "Admitted"), ("receives", "Receiving"), ("relays", "Relaying"):
+    for role, label in ("receives", "Receiving"), ("relays", "Relaying"):
         by_phase = defaultdict[str, list[str]](list)
         for site in (each for each in plan.everyone if each.role == role and each.name in fleet.associates):
             by_phase[fleet.associates[site.name]].append(site.name)

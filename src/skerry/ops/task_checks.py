@@ -84,7 +84,7 @@ def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> st
     model.to(training_device())
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     gradient = f"; {check_gradient(plan, model, data, objective)}" if plan.align else ""
-    if bundle.is_associate or plan.training.is_skipped:
+    if plan.training.is_skipped:
         return f"this site takes part in the passes only{gradient}"
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
         return f"this machine will train on all of them, {drawn / rows:,.1f} times{gradient}"

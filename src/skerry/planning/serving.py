@@ -40,7 +40,6 @@ def as_associate(plan: Plan, site: SitePlan) -> SitePlan:
     ways, budget = 2 if plan.link.billing == "both" else 1, plan.budget
     download_bytes = (ways - 1) * _costs(plan).bulk_bytes(result_bytes(plan), plan.merge.batch_bytes)
     least_bytes = budget.untouched_bytes + budget.last_reserve_bytes + STARTS * receiving_bytes(plan) + download_bytes
-    least_bytes += site.has_rows * (budget.seal_bytes + budget.observer_bytes + budget.align_bytes // 8)
     unsent_bytes = ways * plan.link.overlay_bytes + download_bytes
     if site.budget_bytes < (least_bytes := ways * least_bytes + unsent_bytes):
         raise BadInput(

@@ -30,7 +30,7 @@ _ADVICE = "Use the model that the run was planned with, or provision the run aga
 def site_info(bundle: Bundle) -> SiteInfo:
     """In a salvage, the site keeps its place in the stuck run, and so its rows and those that it withheld."""
     stuck = bundle.settings.stuck
-    index, count = (stuck.index, stuck.count) if stuck else bundle.place
+    index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
     return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 

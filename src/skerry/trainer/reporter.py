@@ -14,7 +14,6 @@ from skerry.daemon.trainer_messages import Report
 from skerry.data import agreement
 from skerry.formats.plan import Plan
 from skerry.formats.score import Metric
-from skerry.formats.traces import Meeting
 from skerry.tasks.failures import describe_error
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
@@ -40,7 +39,6 @@ class Reporter:
         self.accuracy: float | None = None
         self.score: float | None = None
         self.metric: Metric | None = None
-        self.stake: Meeting | None = None
         self.step_s = 0.0
         self.rollbacks = 0
         self._skipped_rows = self._pass_errors = 0
@@ -114,4 +112,4 @@ class Reporter:
         )
         if self._trainee.may_show_a_row:
             status = replace(status, loss=None, accuracy=None, score=None)
-        self._link.send(Report(status, self.stake))
+        self._link.send(Report(status))

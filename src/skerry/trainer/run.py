@@ -27,7 +27,6 @@ from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
-from skerry.formats.traces import Meeting
 from skerry.passes.source.task_gradients import TaskGradients
 from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import release
@@ -95,7 +94,7 @@ class Run(Recording):
         self._check_at_s = 0.0
         self._stepped = False  # since this program started
         self._checked = False  # the weights are sound, and no step has followed
-        self._frozen = bundle.salvaged_state_dir is not None or bundle.is_associate
+        self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
             if loop.stated_rows is None:
                 self._weigh(max(trainee.rows, checkpoint.label.weight))
@@ -139,10 +138,6 @@ class Run(Recording):
             )
             self._count_classes(batches, self._pace.end_s + self._plan.merge.grace_s / 4)
             self._checkpoint()
-        elif self._bundle.is_associate and self._follower.is_due and self._plan.training.hides(self._trainee.rows):
-            self._count_classes(batches, math.inf)
-            self._reporter.stake = Meeting(self._trainee.rows, 1.0, self._trainee.classes.shares)
-            self._reporter.enter(self._reporter.state)
         while self._await_batch():
             began_s = time.monotonic()
             self._trainee.begin_batch()

@@ -184,7 +184,7 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus], 
     yield except_for((site for site in silent if site not in counted), judged(2, "counted", dropped, detail))
     yield unchecked(3, "resumed", "that takes the sites' events, which stay at the sites")
     outcomes = dict.fromkeys(planned, "excluded") | dict.fromkeys(counted, "contributed")
-    misled = [r.site for r in told if r.outcome != outcomes.get(r.site, "shaped")]
+    misled = [r.site for r in told if r.outcome != outcomes.get(r.site)]
     problems = [f"{site} has the wrong outcome" for site in misled]
     untold = sorted(heard - {report.site for report in told})
     yield except_for([*silent, *untold], judged(4, "told", problems, "each site knows its outcome"))

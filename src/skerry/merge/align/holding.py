@@ -93,27 +93,12 @@ class Holding:
         self._context, self._schedule, self._clock, self._began_at = context, schedule, clock, 0.0
         self._may_miss = min(context.plan.may_miss, MAY_MISS)  # spare time is free, whatever the contract allows
         self._may_miss += context.plan.link.offline or 0  # those come back by themselves
-        self._records: Collection[Record] = ()  # until the site has the average
-        self._met: dict[int, Meeting] = {}
-        self._stakes: Waits | None = None
+        self.stakes = Waits(schedule, (), self._may_miss)  # until the site has the average
         self.changed = clock.moved  # also at any order
 
     def begin(self, records: Collection[Record], met: Collection[tuple[int, Meeting]]) -> None:
-        self._records, self._met, self._stakes, self._began_at = records, dict(met), None, now()
-
-    @property
-    def stakes(self) -> Waits:
-        """An admitted site counts as an excluded one does, once it has told its cell of its classes."""
-        told = self._context.peers.stakes if self._records else {}
-        if self._stakes is None or not told.items() <= self._met.items():
-            self._met |= told
-            excused = self._context.excuses.sites
-            self._stakes = Waits(self._schedule, self._records, self._may_miss, excused, self._met.items())
-        return self._stakes
-
-    def admitted(self) -> frozenset[int]:
-        """Those of this cell that have classes of their own."""
-        return frozenset(site for site in self._context.peers.stakes if self.stakes.has_own_classes([site]))
+        self.stakes = Waits(self._schedule, records, self._may_miss, self._context.excuses.sites, met)
+        self._began_at = now()
 
     def left_s(self) -> float:
         """Until the seal must begin its own wait for the absent. An order that met no wait asks to end now."""

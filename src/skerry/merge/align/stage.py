@@ -57,7 +57,7 @@ from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Background, Signal, now, race, until
 
 LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
-TURNS_REMEMBERED, ASSOCIATES_LOOKS = 5, 64
+TURNS_REMEMBERED = 5
 SLOW_HANDOVERS = 2.5  # a site that takes as long as this many has a slow link
 
 
@@ -266,7 +266,7 @@ class Align:
             alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (self._context.me,), results=(result,))
             return steering.after_turn(self._plan, self._cells, baton, own.log, alone)[0]
 
-        if current.course.passes > baton.handover.course.passes or self._context.is_associate:
+        if current.course.passes > baton.handover.course.passes:
             return current
         return await furthest_handover(self._context, self.batons, self.trainer, baton.handover, after)
 
@@ -282,15 +282,7 @@ class Align:
             self._has_joined = True
             self._tasks.spawn(self.trainer.awake_s.run())
             self._tasks.spawn(self._comparing.run())
-            if self._context.is_associate:
-                self._tasks.spawn(self._keep_asking())
             self._tasks.spawn(self._follow_batons()).add_done_callback(lambda _: self._changed.fire())
-
-    async def _keep_asking(self) -> None:
-        """An admitted site makes no batons. Its hosts tell it of each, unless they are away."""
-        while True:
-            await asyncio.sleep(max(self._context.patience_s, self._schedule.expected_s / ASSOCIATES_LOOKS))
-            self.batons.look_at_fellows(1)
 
     async def _follow_batons(self) -> None:
         self.trainer.give(None)
@@ -306,7 +298,7 @@ class Align:
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
             self._followed, self._unfinished = baton, baton if baton.turn else self._unfinished
             self._changed.fire()
-            chores = [self._keep_watch(baton, own)] if baton.turn and not self._context.is_associate else []
+            chores = [self._keep_watch(baton, own)] if baton.turn else []
             chores += [self._take_turn(own), own.log.keep_saving()] if own else []
             await race(self.batons.until_replaced(baton), self._prepare(baton, earlier, own), *chores)
             if own and own.log.end.baton:
@@ -451,7 +443,7 @@ class Align:
         was_stuck = self._part.is_leaving and self._is_stuck()
         sight = Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds, None, was_stuck)
         is_dry = bool(own and own.log.end.waits and own.log.end.lacks_trainers and own.attendance.is_untended)
-        is_writing = (has_left or rank.is_over) and self.trainer.owes_result and not self._context.is_associate
+        is_writing = (has_left or rank.is_over) and self.trainer.owes_result
         return replace(sight, left_with=self._left_with, is_writing=is_writing, lacks_trainers=is_dry)
 
     def _own_rounds(self) -> Rounds | None:

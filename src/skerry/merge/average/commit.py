@@ -101,10 +101,10 @@ class Commit:
 
     async def _until_worth_asking(self) -> None:
         """A site without rows fetches nothing before the seal, so that it takes no link from the passes."""
-        peers, own = self._context.peers, self._context.plan.site(self._context.me)
+        peers = self._context.peers
         if not self._context.is_associate:
             return await race(self._is_cell_half_decided(), until(lambda: peers.averaged, peers.changed))
-        await until(lambda: peers.averaged if own.has_rows else peers.sealed, peers.changed)
+        await until(lambda: peers.sealed, peers.changed)
         self.begun.set()
 
     async def _ask_for_news(self) -> None:

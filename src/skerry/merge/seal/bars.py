@@ -30,7 +30,7 @@ class Bars:
         self._context.tasks.spawn(self._store.put(BARS, {site: bytes([is_barred])}))
 
     async def open(self) -> None:
-        stored = await self._store.get(BARS, [*self._context.members, *self._context.associates()])
+        stored = await self._store.get(BARS, self._context.members)
         self._said = {site: any(piece) for site, piece in stored.items()} | self._said
 
     async def follow_trainer(self) -> None:

@@ -160,37 +160,32 @@ class Relayer:
         return Relayed(poll.tally.has_majority(), newest(slots))
 
     async def _gather(self, request: Survey | Assess, hold_s: float) -> Relayed:
-        """A member that has scored a candidate is not asked again. A survey needs only a majority.
-
-        An admitted site scores a candidate that it has shaped, but no quorum counts it.
-        """
+        """A member that has scored a candidate is not asked again. A survey needs only a majority."""
         context, peers, deadline = self._context, self._context.peers, now() + hold_s
         topic = (request.candidate, request.task) if isinstance(request, Assess) else Survey
-        shapers = request.candidate.shapers if isinstance(request, Assess) and request.candidate else ()
-        judges = *context.members, *(site for site in context.associates("trains") if site in shapers)
         known = self._assessments[topic]
         if topic is Survey:
             known.clear()
 
         async def ask(member: int) -> None:
             if answer := await peers.try_ask(member, request, Assessment, Purpose.SEAL, hold_s=request.hold_s):
-                known[member] = answer if member in context.members else replace(answer, chunks=0, traces=None)
+                known[member] = answer
             self._asking.remove((topic, member))
             self._answered.fire()
 
         def is_awaited(member: int) -> bool:
             return member not in known or bool(known[member].pending) or not known[member].ready
 
-        def present(sites: Collection[int] = context.members) -> list[Assessment]:
-            kept = (site for site in known if site in sites and (peers.is_up(site) or not is_awaited(site)))
+        def present() -> list[Assessment]:
+            kept = (site for site in known if peers.is_up(site) or not is_awaited(site))
             return [known[each] if peers.is_up(each) else replace(known[each], trainerless=0) for each in kept]
 
         def is_done() -> bool:
             if topic is Survey and sum(each.ready for each in present()) >= self._quorum:
                 return True
-            return not any((topic, member) in self._asking for member in filter(peers.is_up, judges))
+            return not any((topic, member) in self._asking for member in filter(peers.is_up, context.members))
 
-        for member in filter(peers.is_up, judges):
+        for member in filter(peers.is_up, context.members):
             may_add = is_awaited(member) or known[member].trainerless or known[member].unread
             if may_add and (topic, member) not in self._asking:
                 self._asking.add((topic, member))
@@ -198,7 +193,7 @@ class Relayer:
         await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
         if topic is not Survey or sum(each.ready for each in present()) < self._quorum:
             self.awaited = list(filter(is_awaited, context.members))
-        found = replace(added(present(judges)), ready=sum(each.ready for each in present()))
+        found = added(present())
         cell = context.topology.cell_of(context.me)
         if isinstance(request, Assess) and 0 < summed_sites(found) <= sum(request.heard[cell : cell + 1]):
             found = replace(found, withheld=None)  # with many classes they are long, and a wait takes many requests

@@ -103,22 +103,10 @@ class Proposer:
                 self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
                 if self._judged > 1 and await self._has_news():  # a site came back while a later one was judged
                     self._verdict = await self._choose(sorted(outcomes, key=_passes, reverse=True))
-            seal = replace(
-                self._verdict,
-                task=self._task,
-                admitted=self._admitted_in(self._verdict.correction, self._verdict.refused),
-            )
+            seal = replace(self._verdict, task=self._task)
         await self._ask(Relay(Accept(ballot, seal), hold_s))
         context.tasks.spawn(self._announce(seal, hold_s))
         return seal
-
-    def _admitted_in(self, *candidates: Candidate | None) -> dict[int, str]:
-        """Every site must write the same names, whichever admissions it has heard of."""
-        context, models = self._context, filter(None, candidates)
-        sites = sorted({site for each in models for site in each.shapers if site >= len(context.plan.sites)})
-        if not all(site in context.peers.directory for site in sites):
-            raise NoQuorum  # it will hear, or another site proposes
-        return dict(zip(sites, context.names(sites), strict=True))
 
     async def _announce(self, seal: Seal, hold_s: float) -> None:
         """Whoever misses this hears from a finished neighbour."""
@@ -182,7 +170,6 @@ class Proposer:
     async def _judge(self, candidate: Candidate | None) -> Findings | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
         context, first_at, last_at = self._context, now(), math.inf
-        self._admitted_in(candidate)
         hold_s, stalled_s, patient_s, most_chunks, most_weight, shift = context.patience_s / 2, 0.0, 0.0, 0, 0, 0
         fullest: dict[int, Assessment] = {}
         self._judged, mended_by = self._judged + 1, -math.inf

@@ -39,7 +39,7 @@ class Findings(Hearing):
         plan = self._context.plan
         keeps_parent = plan.layout.inheritance.is_same_model and self.on_parent.is_kept
         winner = self.candidate if self.verdict.ships else None
-        shipped, names = None if keeps_parent else winner, self._names()
+        shipped, names = None if keeps_parent else winner, [site.name for site in self._context.plan.sites]
         sums = self.parents_sums if keeps_parent else self.winners_sums
         have_returned = shipped and cut_short != ORDERED and self.missed > 1 / 2
         returned = Unheard(round(self.missed, 4), have_returned=True) if have_returned else None
@@ -59,12 +59,6 @@ class Findings(Hearing):
             keeps_parent=keeps_parent,
             unheard=(self.verdict.unheard if self.candidate else None) or returned,
         )
-
-    def _names(self) -> list[str]:
-        """By index. An associate that was not asked to score has none."""
-        context, members = self._context, len(self._context.plan.sites)
-        judges = {*range(members), *(self.candidate.shapers if self.candidate else ())}
-        return [context.name(site) * (site in judges) for site in range(max(judges) + 1)]
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""

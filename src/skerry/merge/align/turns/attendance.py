@@ -187,13 +187,8 @@ class Attendance:
         return self._roll_call_s() if self._log.end.is_roll_call else self.pacing.typical_s
 
     async def addends(self, names: list[SliceName]) -> list[Addend]:
-        """A member of a cell that was dark can neither shorten the closing nor make it wait.
-
-        An admitted site gives gradients and nothing else, so in a roll call it says only that it is back.
-        """
+        """A member of a cell that was dark can neither shorten the closing nor make it wait."""
         addends, is_lit = await self._addends(names), self._context.me in self._log.lit
-        if self._context.is_associate and (end := self._log.end).is_roll_call and self._context.me not in end.awaited:
-            return [replace(self._own(names[0], is_ready=False), short=0, left=0)]
         return addends if is_lit else [replace(each, short=0, left=0, coming=0) for each in addends]
 
     async def _addends(self, names: list[SliceName]) -> list[Addend]:
@@ -255,7 +250,7 @@ class Attendance:
     def awaited(self, whole: Addend, so_far_s: float) -> frozenset[int]:
         """For whom the passes are held after this round. A root that lacks the average leaves that to the next."""
         log, part = self._log, self._part
-        lacking = log.lacking(whole.adders, whole.fetching, part.holding.admitted())
+        lacking = log.lacking(whole.adders, whole.fetching)
         lacking |= self._joining().difference(whole.adders)
         lacking = lacking.difference(whole.leaving, whole.gone * log.end.is_roll_call)
         is_worth = part.hold_s(lacking, so_far_s, log.lit) if part.has_average else log.end.is_roll_call

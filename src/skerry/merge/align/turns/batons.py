@@ -108,8 +108,6 @@ class Batons:
         self.changed.fire()
         if baton.turn is None or context.topology.cell_of(context.me) in open_to(baton):
             self.look_at_fellows(FELLOWS_TOLD)
-            hosted = [site for site in context.associates("trains") if context.me in context.topology.hosts(site)]
-            context.tasks.spawn(self._tell(hosted, len(hosted)))
 
     async def _tell(self, peers: Iterable[int], count: int, *, lacks_ours: bool = True) -> None:
         """The first so many of them that answer."""

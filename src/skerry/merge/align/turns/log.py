@@ -11,7 +11,6 @@ sketches of different bases. The log also says who is absent or slow, and which 
 lineage lay out the same trees.
 
 The closing is also open to the members of dark cells. They begin as absent, and no majority counts them.
-So do admitted sites, in any turn of their cell. Only the log says that one is in, so members need not all know of it.
 
 Rounds reach the disk in the background. A site that loses some in a crash fetches them again.
 """
@@ -134,7 +133,7 @@ class Log:
         missed = (position.absent - position.spent) & self.lit
         return missed if len(missed) > max(1, MANY_SHARE * len(self.lit)) else frozenset()
 
-    def lacking(self, adders: Collection[int], fetching: Collection[int], admitted: frozenset[int]) -> frozenset[int]:
+    def lacking(self, adders: Collection[int], fetching: Collection[int]) -> frozenset[int]:
         """The sites that the passes may be held for, if the next round has these adders.
 
         A slow site's gradients gather for a later pass, but one that is still `fetching` the weights takes none.
@@ -143,8 +142,7 @@ class Log:
         if end.is_roll_call:
             return end.awaited.difference(adders, end.spent)
         count = (LAST_PASSES if end.is_churning else MISSED_PASSES) - 1
-        gone = (self.lit & end.absent) | (admitted - end.joined)  # since before the turn
-        watched = self.lit | admitted if len(end.lately) >= count else gone
+        watched = self.lit if len(end.lately) >= count else self.lit & end.absent  # those since before the turn
         unheard = watched.difference(adders, *end.lately[-count:])
         return unheard.difference(end.spent, end.excused, end.slow.difference(end.absent, fetching))
 

@@ -52,8 +52,8 @@ class Rounds:
         """`cells` are those that the turn is open to."""
         self._setting, self._context, self._size = setting, setting.context, setting.schedule.sums.each_pass
         self.tag, self.turn, self.log, self.attendance = tag, turn, log, attendance
-        self._cells, self._admitted = tuple(cells), frozenset[int]()
-        self._topology, self._sites = self._seated()
+        self._topology = Topology(tuple(self._context.topology.cells[cell] for cell in cells))
+        self._sites = frozenset(site for cell in self._topology.cells for site in cell)
         self._lookout = Lookout(self._context, lambda: setting.part.purpose_of(b""))
         self._catch_up = CatchUp(self._context, log, tag, self._size.slices, self._ask, self._lookout)
         self._reviewed = len(log)  # the rounds whose returning sites have been greeted
@@ -200,14 +200,10 @@ class Rounds:
     async def _take_round(self) -> None:
         context, log, attendance = self._context, self.log, self.attendance
         round, end = len(log), log.end
-        known = {*context.peers.directory.associates(role="trains"), *end.joined}
-        if (admitted := frozenset(site for site in known if site >= len(context.plan.sites))) != self._admitted:
-            self._admitted = admitted
-            self._topology, self._sites = self._seated()
-        slices, guests = 1 if end.is_roll_call else self._size.slices, attendance.guests() | (admitted - end.joined)
+        slices, guests = 1 if end.is_roll_call else self._size.slices, attendance.guests()
         if not (end.is_roll_call or end.tries or end.was_empty):
             context.emit("first_pass", number=self.turn.number, ready=end.ready)
-        self._returning &= end.absent | (admitted - end.joined)
+        self._returning &= end.absent
         self._ahead.clear()
         self._doubted.clear()
         self._apart_since.clear()
@@ -241,20 +237,11 @@ class Rounds:
         self._sums = []
         log.append(totals)
 
-    def _seated(self) -> tuple[Topology, frozenset[int]]:
-        """The turn's cells, each with its admitted sites behind its members."""
-        fleet = self._context.topology
-        cells = [fleet.cells[cell] for cell in self._cells]
-        more = (sorted(site for site in self._admitted if fleet.cell_of(site) == cell) for cell in self._cells)
-        topology = Topology(tuple((*members, *each) for members, each in zip(cells, more, strict=True)))
-        topology.columns = min(map(len, cells))
-        return topology, frozenset(site for cell in topology.cells for site in cell)
-
     def _brisk_pass(
         self, names: list[SliceName], trees: list[Tree], guests: frozenset[int], shared: Round
     ) -> BriskPass:
         end, star = self.log.end, len(self._sites)
-        count = Tree(self._topology, guests, end.slow | self._admitted, len(self.log), 0, 1, star, end.broken)
+        count = Tree(self._topology, guests, end.slow, len(self.log), 0, 1, star, end.broken)
         names = [*names, names[0]._replace(slice=len(names))]
         return BriskPass(names, [*trees, count], shared, self._lookout, end.void(self.turn.passes))
 
@@ -283,8 +270,8 @@ class Rounds:
             await self._setting.member.look_for_copy()
 
     def _tree(self, guests: frozenset[int], round: int, slice: int, slices: int) -> Tree:
-        end, leaves = self.log.end, self.log.end.slow | self._admitted
-        return Tree(self._topology, guests, leaves, round, slice, slices, self._size.fan_in, end.broken)
+        end = self.log.end
+        return Tree(self._topology, guests, end.slow, round, slice, slices, self._size.fan_in, end.broken)
 
     def _dial_ahead(self, guests: frozenset[int], round: int) -> None:
         """A site that takes an absent one's seat sends to a stranger, and a handshake would hold up the whole turn."""

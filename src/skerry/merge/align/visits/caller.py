@@ -55,11 +55,7 @@ async def call(
 
     while True:
         asking = {site: tasks.spawn(ask(site)) for site in context.members}
-        joining = {site: tasks.spawn(ask(site)) for site in context.associates("trains") if context.peers.is_up(site)}
-        weights = dict.fromkeys(asking.values(), 1.0) | dict.fromkeys(
-            joining.values(), 1 / len(context.plan.sites) ** 2
-        )
-        await calls.most(weights, quorum / sum(weights.values()))
+        await calls.most(dict.fromkeys(asking.values(), 1.0), quorum / len(asking))
         if sum(task.done() and bool(task.result()) for task in asking.values()) < quorum:
             await asyncio.wait(asking.values())
         answers = {site: found for site, task in asking.items() if task.done() and (found := task.result())}
@@ -88,12 +84,9 @@ async def call(
     is_lost = has_waited or not {*context.members, *chain(*baton.seats)} <= {*present, *owners}
     course = _timed(setting, rules.delayed(baton.course, now() - began, is_lost=is_lost), clock)
     baton = replace(baton, course=rules.ordered(course) if is_ordered() else course)
-    admitted = {
-        site: each for site, task in joining.items() if task.done() and (each := task.result()) and each.reading
-    }
-    roster = await _roster(setting, baton, present, owners, admitted)
+    roster = await _roster(setting, baton, present, owners)
     seated = [site for lot in roster.lots for site in lot.owners]
-    for site in dict.fromkeys([*seated, *owners, *admitted] if seated else ()):
+    for site in dict.fromkeys([*seated, *owners] if seated else ()):
         if site not in roster.line:
             tasks.spawn(_insist(setting, site, roster, object, baton.course.visit_s * (site in seated)))
     telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
@@ -166,10 +159,9 @@ async def _after_own_steps(setting: Setting, tasks: Background, baton: Baton) ->
 
 
 async def _roster(
-    setting: Setting, baton: Baton, present: Mapping[int, Presence], owners: Mapping[int, Presence],
-    admitted: Mapping[int, Presence],
-) -> Roster:  # fmt: skip
-    """`present` has the members' answers, and `owners` those of sites in other cells. The `admitted` only send."""
+    setting: Setting, baton: Baton, present: Mapping[int, Presence], owners: Mapping[int, Presence]
+) -> Roster:
+    """`present` has the members' answers, and `owners` those of sites in other cells."""
     context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
     able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
     planned_bytes_s = median(context.plan.sites[site].up_bytes_s for site in context.members)
@@ -189,12 +181,13 @@ async def _roster(
     awaited = tuple(site for site in lagging if setting.hold_s(absences.without(course, site)))
     failing |= {site for site in lagging if able[site].is_slow and site not in awaited}
     course = absences.noted(absences.noted(course, failing, ()), context.members, {*readings, *declining} - failing)
-    course = absences.departed(absences.noted(course, setting.holding.admitted(), admitted), baton.course)
+    course = absences.departed(course, baton.course)
     laps = course.affords[cell]
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     owed = {site: round(owed_bytes(plan, 1 / len(baton.seats))) for site in chain(*baton.seats)}  # to a successor
-    givers = {site: each for site, each in {**able, **admitted}.items() if readings and each.reading is not None}
-    sizes = {s: _gradient_size(setting, s, each.spare_bytes - owed.get(s, 0), to_come) for s, each in givers.items()}
+    sizes = {
+        site: _gradient_size(setting, site, able[site].spare_bytes - owed.get(site, 0), to_come) for site in readings
+    }
     senders = [site for site, size in sizes.items() if size]
     are_all_slow = 2 * sum(each.is_slow for each in able.values()) >= len(able)  # so a new owner would be no quicker
     fit = {site: each.spare_bytes for site, each in owners.items() if not each.cannot_own}
@@ -215,7 +208,7 @@ async def _roster(
     if not lots:
         return Roster(replace(baton, course=course), context.me, line)
     after = rules.begun(plan, course, cell)
-    readings, share = {site: givers[site].reading or b"" for site in senders}, after.progress - course.progress
+    readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
     lap = shifts.longest_lap(plan, course)
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share, lap)
     has_own_classes = setting.holding.stakes.has_own_classes(context.members)
@@ -223,9 +216,7 @@ async def _roster(
     richest = sorted(carriers, key=lambda site: -carriers[site].spare_bytes)
     lineages = ({site: carriers[site].lineages[part] for site in richest} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
-    slow = [
-        site for site in (*slow, *admitted) if {**able, **admitted}[site].is_slow
-    ]  # a timing alone must not cost a member its gradient
+    slow = [site for site in slow if able[site].is_slow]  # a timing alone must not cost a member its gradient
     slow, seats = slow if set(senders) - set(slow) else [], tuple(lot.owners for lot in lots if plan.is_standing)
     baton = replace(seated, course=after, steering=steering, seats=seats)
     shortened = tuple((site, size) for site, size in sizes.items() if 0 < size < 1)

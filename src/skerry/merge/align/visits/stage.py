@@ -133,8 +133,7 @@ class Visits:
         self._setting.sizes.extend(await self._desk.open())
         self._moved_at = min(self._moved_at, now())
         saving = self._setting.states.keep_saving(), self._views.keep_saving(), self.ring.keep_saving()
-        minding = () if self._context.is_associate else (self.ring.watch(self._is_working), self._wake_when_able())
-        for chore in *saving, *minding:
+        for chore in *saving, self.ring.watch(self._is_working), self._wake_when_able():
             self._tasks.spawn(chore)
         if self.ring.baton.number and not self._visit:
             self._visit_tasks.spawn(self._catch_up())
@@ -389,8 +388,8 @@ class Visits:
                 return ()
             self._is_closing = False
         await visit.until_sent()
-        for site in takewhile(context.me.__ne__, roster.line):  # an admitted site is in no line, and passes nothing on
-            if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None or context.is_associate:
+        for site in takewhile(context.me.__ne__, roster.line):
+            if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None:
                 break
         else:
             holders = states.with_holders(baton, len(roster.views), newest := await visit.holders())
@@ -437,7 +436,7 @@ class Visits:
             is_able = (self._is_ready() or self._writer.is_able) and not self._has_failed()
             return Fetched.of(() if is_able and await self._calls.reaches_quorum() else None)
         if request.wanted is Wanted.OTHER_READY:
-            site = next(filter({*self._context.members, *self._context.associates()}.__contains__, request.which), None)
+            site = next(filter(self._context.members.__contains__, request.which), None)
             return Fetched.of(() if site is not None and await self._hold.is_ready(site) else None)
         if request.wanted in (Wanted.STATES, Wanted.STEP):
             return Fetched.of(await self._setting.states.answer(request))
