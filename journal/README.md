@@ -756,3 +756,12 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Orders went by a wrong clock, and the tools forgot them](bug-orders-of-0-15.md)
 - [A class or a site outside the average was missing from the next run's record](bug-record-omits-those-outside-the-average.md)
 - [An admitted site's classes were lost in silence, so such sites no longer train](bug-admitted-sites-lose-their-classes.md)
+- [Bug 152: the parent shipped over a far better model](bug-152-parent-ships-over-a-better-model.md)
+- [Bug 153: a new fault was never judged](bug-153-new-fault-never-judged.md)
+- [Bug 154: the seal went by the wrong measure](bug-154-wrong-measure.md)
+- [With raw targets, every loss was scaled as if it were a squared error](bug-159-loss-scaled-as-a-square.md)
+- [The printed `Standardized` line ruined ordinary models](bug-160-printed-line-ruined-models.md)
+- [Bug 169: `provision` shipped a key, and left out files and modules](bug-169-what-provision-ships.md)
+- [A Lightning step that reads its trainer was refused](bug-lightning-step-reads-its-trainer.md)
+- [Raw targets change a gradient by one constant](one-constant.md)
+- [One ranking for the average and the parent](one-ranking.md)

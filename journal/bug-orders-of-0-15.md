@@ -11,4 +11,6 @@
 
 The observer's own clock could have timed the first order, but it may be the wrong one.
 
+**Still open.** A machine that is suspended before a pause, and wakes after the planned cutoff, ends its training before it asks a peer. Neither its trainer nor its daemon can go back from that, so it is excluded as hardly trained. No fix was tried.
+
 **Cost.** `resume` needs a majority of one cell to be up. If a pause was ended from another copy of the bundle and all sites have left since, `fetch --wait` waits until it is stopped.

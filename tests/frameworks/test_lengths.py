@@ -71,6 +71,12 @@ def fit(site, schedule=None, interval="epoch", sampler=None, length=None, **opti
     return module
 
 
+def test_a_step_that_reads_its_trainer_gives_its_loss_on_a_second_copy_of_the_module(site):
+    module, batch = fit(site, max_epochs=1), [each[:4] for each in ROWS]
+    loss = lightning._training_loss(module.trainer, module, twin := type(module)(), batch)
+    assert loss == cross_entropy(twin.net(batch[0]), batch[1]) and twin.rates == [1.0]
+
+
 @pytest.mark.parametrize("length", [4, 400])
 @pytest.mark.parametrize("by", ["epoch", "step"])
 def test_a_decay_that_reads_lightnings_limit_falls_over_the_run(site, by, length):

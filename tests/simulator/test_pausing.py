@@ -110,6 +110,20 @@ def test_a_site_that_never_hears_of_the_end_of_a_pause_gets_the_model_from_those
         assert fleet.run_until(lambda: fleet.events("finished", 6), HOUR_S)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on waking, it passes the cutoff before it asks a peer")
+def test_a_site_that_was_suspended_until_late_in_a_pause_trains_on_after_it():
+    with story() as (fleet, trouble):
+        fleet.run_for(100)
+        wake = trouble.pause(2)
+        paused = pause(fleet, [0])
+        fleet.run_for(DAY_S)
+        wake()
+        fleet.run_for(HOUR_S)
+        resume(fleet, [5], paused)
+        fleet.run_for(100)
+        assert [status(fleet, site).phase for site in (0, 2)] == ["training", "training"]
+
+
 def test_orders_count_once_in_any_sequence():
     with story() as (fleet, trouble):
         first, other, second = Pause(0, 100), Pause(0, 130), Pause(1, 1000)

@@ -175,6 +175,7 @@ def test_a_run_stopped_in_whole_passes_goes_on_from_them_and_seals(stored, resum
 @pytest.mark.parametrize("stored", ["0.14.0-next"], indirect=True)
 def test_a_second_month_stopped_in_training_goes_on_with_its_kept_rows(stored, resume):
     sites = resume(project := stored / "training")
+    shutil.copy(project / "result/final.safetensors", project / "bundles/observer/parent.safetensors")  # it has moved
     assert fetch_and_verify(project, sites).keys() == set(SITES)
     task, model = runpy.run_path(project / "task.py"), load_file(project / "fetched now/final.safetensors")
     (built := task["build_model"]().eval()).load_state_dict({name: torch.tensor(each) for name, each in model.items()})

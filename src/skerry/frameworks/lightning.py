@@ -84,7 +84,7 @@ def _training_loss(trainer: Any, live: nn.Module, model: nn.Module, batch: Any) 
         for holder in [each for each in module.modules() if each not in twins] if twins else ():
             swapped = {name: twins[part] for name, part in holder._modules.items() if part in twins}
             undo.enter_context(patch.dict(holder._modules, swapped))  # the module may hold its parts by several names
-        undo.enter_context(patch.dict(vars(owner), log=_drop, log_dict=_drop))
+        undo.enter_context(patch.dict(vars(owner), log=_drop, log_dict=_drop, _trainer=trainer))
         undo.enter_context(trainer.precision_plugin.train_step_context())
         batch = module.on_before_batch_transfer(trainer.precision_plugin.convert_input(batch), 0)
         batch = module.on_after_batch_transfer(module.transfer_batch_to_device(batch, device_of(model), 0), 0)
