@@ -239,7 +239,7 @@ def _sample(data: Data, cut: Cut, objective: Objective) -> tuple[Kept, Tensor, T
     """
     uses = torch.full((row_count(data),), TRAINS, dtype=torch.uint8)
     uses[cut.untrained] = GAP
-    if cut.doubt not in MISLEADING:
+    if not (cut.doubt in MISLEADING or cut.may_have_trained):  # a later run would take them for unseen
         uses[cut.steering], uses[cut.judging] = STEERS, JUDGES
     order, sets = torch.randperm(len(uses)), (uses == TRAINS, (uses == JUDGES) | (uses == STEERS), uses == GAP)
     read, groups = _grouped(data, objective, *(order[each[order]] for each in sets))

@@ -51,6 +51,7 @@ class Cut(NamedTuple):
     doubt: str = ""  # why the rows that judge may not be unseen, so that no gain can be claimed on them
     more: Indexes = np.zeros(0, np.int64)  # further draws in each epoch. Kept rows are `untrained`, and train only so
     lifted: Indexes = np.zeros(0, np.int64)  # yet more, of rare classes that are new to the site
+    may_have_trained: bool = False  # some of the withheld rows, in this run or an earlier one
 
     def with_lifted(self) -> "Cut":
         """The parent has learned never to give a new class. Only a task's local training undoes that by itself."""
@@ -106,7 +107,8 @@ class Withholding:
         evenly = evenly if len(evenly) >= self.least_rows else judging
         copies = DOUBTS.get(stored.copies, "")
         doubt = copies if copies in MISLEADING else stored.doubt or copies
-        return Cut(steering, judging, weights, evenly, np.sort(untrained), doubt)
+        may_have_trained = stored.parent_has_seen or bool(stored.doubt)
+        return Cut(steering, judging, weights, evenly, np.sort(untrained), doubt, may_have_trained=may_have_trained)
 
     @property
     def parent_has_seen(self) -> bool:
