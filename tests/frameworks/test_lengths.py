@@ -109,6 +109,11 @@ def test_a_schedule_without_an_end_keeps_its_pace_under_a_generous_limit_and_ove
     assert rates == pytest.approx([0.1 ** (step // 4) for step in range(16, STEPS)], abs=0, rel=1e-6)
 
 
+def test_it_is_stretched_over_a_run_that_is_longer_than_the_limit(site):
+    rates = fit(site, lambda o, _: lr.StepLR(o, 1, 0.5), max_epochs=2).rates
+    assert rates == pytest.approx([0.5 ** (2 * step // STEPS) for step in range(STEPS)])
+
+
 @pytest.mark.parametrize("stop_at", [3, 8, 21, 32, 39])
 def test_a_cosine_by_epochs_goes_on_after_a_restart_as_if_there_had_been_none(site, stop_at):
     site.stop_at = stop_at

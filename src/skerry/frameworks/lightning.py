@@ -66,7 +66,7 @@ def fit(
         extra |= options.pop("extra", None) or {}
         if trainer.lightning_module.automatic_optimization:
             options.setdefault("loss", partial(_training_loss, trainer, model))
-        with join(bundle, model, first, schedule=schedule, extra=extra, **options) as run:
+        with join(bundle, model, first, extra=extra, **{"schedule": schedule} | options) as run:
             yield run
 
     with on_sigterm(), closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
@@ -137,13 +137,13 @@ class _Limits:
         return math.ceil(float(self._trainer.num_training_batches / self._accumulated))
 
     def _length(self, config: Any, steps: float, epochs: float) -> int | None:
-        """How often Lightning would step it within the trainer's limits. One without an end keeps its pace."""
+        """How often Lightning would step it within the trainer's limits. One without an end is never sped up."""
         trainer, has_end = self._trainer, not is_torchs_formula(config.scheduler)
         if not self._is_automatic or (has_end and not self._has_limit):
             return None
-        if has_end:
-            steps = trainer.estimated_stepping_batches
-            epochs = steps / self._steps_an_epoch
+        if self._has_limit:
+            limit = trainer.estimated_stepping_batches
+            steps, epochs = (limit, limit / self._steps_an_epoch) if has_end or limit < steps else (steps, epochs)
         return max(1, math.ceil((epochs if config.interval == "epoch" else steps) / config.frequency))
 
     def go_on(self, batches: int, is_over: bool) -> None:

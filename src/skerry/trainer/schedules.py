@@ -135,7 +135,9 @@ class Schedules:
             f"length, which looks more like {length}"
         )
         if since < REFUSED:
-            raise UnfitTraining(f"{problem}: schedule=(scheduler, {length}).")
+            raise UnfitTraining(
+                f"{problem}: schedule=(scheduler, {length}), or with Lightning schedule_length={length}."
+            )
         self._on_problem(problem)
         warnings.warn(problem, stacklevel=1)
         self._spent_at, self._peak = None, 0.0
