@@ -13,6 +13,7 @@ from torch.utils.data import TensorDataset
 import skerry
 from skerry.errors import BadInput
 from skerry.tasks.checks.readings import site_refusal
+from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import initial_model, layout_of, state_of
@@ -21,7 +22,7 @@ from skerry.tasks.ranges.slopes import constant_of
 from skerry.tasks.scaling.loss_scale import LossScale
 from skerry.tensors.scales import fold
 from skerry.trainer.loss_check import LossCheck
-from tests.tasks.test_ranges import OTHER, QUANTITIES, mended, of_errors, planned, shipped, task_of
+from tests.tasks.test_ranges import OTHER, QUANTITIES, SITES, mended, of_errors, planned, shipped, task_of
 from tests.tasks.test_tracing import Net
 
 L = nn.Linear
@@ -311,3 +312,45 @@ def test_where_plan_reads_no_rows_a_sites_line_sets_the_scales_without_a_wrapper
     )
     assert line.startswith("skerry.clamped(") and not refusal
     assert r2(shipped(task, model, data=positive)(positive(99)[0]), positive(99)[1]) > 0.97
+
+
+def blank(share):
+    """A logger that has lost its link writes 0 for every reading."""
+
+    def data(seed):
+        x, y = power(seed)
+        x = torch.cat([x, 50 + 0.03 * signals(seed)[2]], 1)
+        return x * (torch.arange(len(x))[:, None] % 1000 >= 1000 * share), y
+
+    return data
+
+
+@pytest.mark.parametrize("seen", [0.05, 0], ids=["at plan", "only at a site"])
+def test_a_tables_rows_of_zeros_are_readings(seen):
+    hooks = {"build_model": lambda: mlp(inputs=4), "site_data": lambda site: blank(seen)(site.index)}
+    task, model = planned(**hooks)
+    rows = sampled(task_of(site_data=lambda _: blank(0.05)(0)).site_data(SITES[0]))
+    refusal = site_refusal(model, task.meaning, rows, "a")
+    assert bool(refusal) != bool(seen)
+    if refusal:
+        line = refusal.args[0].rpartition("return ")[2]
+        task, model = planned(**hooks | {"build_model": lambda: eval(line, {"skerry": skerry, "model": mlp(inputs=4)})})
+        assert not site_refusal(model, task.meaning, rows, "a")
+    x, y = blank(0)(99)
+    assert r2(shipped(task, model, data=blank(0.05))(x), y) > 0.8
+
+
+def test_a_rare_row_of_zeros_is_named():
+    _, model = planned(build_model=lambda: mlp(inputs=4), site_data=lambda site: blank(0)(site.index))
+    model(blank(0.001)(0)[0])
+    assert scalers_of(model)[0].has_met_far()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken for padding")
+def test_a_windows_steps_of_zeros_are_readings():
+    def windows(seed):
+        return blank(0.05)(seed)[0][:, None].repeat(1, 2, 1), power(seed)[1]
+
+    hooks = {"build_model": lambda: Net(lambda m, x: m.a(x)[:, -1], a=mlp(inputs=4))}
+    scales = scalers_of(planned(**hooks, site_data=lambda site: windows(site.index))[1])[0].values
+    assert (scales[0] / scales[1]).max() < 12

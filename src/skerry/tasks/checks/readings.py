@@ -65,7 +65,8 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
         for column in np.flatnonzero(is_small & (4 * np.abs(centre) > spread) & (4 * np.abs(mean) > own) & (own > 0)):
             return f"{_name(place, column)} is over {SMALLER_UNIT:g} times smaller than its range"
         if counts_spikes and isinstance(place, InputScaler):
-            for column in np.flatnonzero(_are_many((distances > SPIKE_SPREADS) & (rows != 0)))[:1]:
+            is_blank = ~np.nan_to_num(rows).any(1, keepdims=True) & (rows.shape[1] > 1)  # other zeros may be masks
+            for column in np.flatnonzero(_are_many((distances > SPIKE_SPREADS) & ((rows != 0) | is_blank)))[:1]:
                 return f"{_name(place, column)} has far values, which nothing in the model clamps"
     return None
 

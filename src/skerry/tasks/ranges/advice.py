@@ -91,7 +91,7 @@ def _columns(
     axes = [axis for axis in range(-1, -tensors[0].ndim, -1) if len({each.shape[axis] for each in tensors}) == 1]
     axis = max(axes, key=lambda axis: float(sizes.var(axis, correction=0).mean()), default=-1)
     size = tensors[0].shape[axis] if axes and tensors[0].shape[axis] <= MOST_COLUMNS else 1
-    rows = np.concatenate([as_rows(each, axis, size) for each in tensors])
+    rows = np.concatenate([as_rows(each, axis, size, has_padding=each.ndim > 2) for each in tensors])
     far = Range.of(rows).far(rows) & (are_clamped and not covers_far)
     if len(rows) < 2 * least_rows:
         return None

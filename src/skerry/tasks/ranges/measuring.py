@@ -61,7 +61,7 @@ def watching(layers: Iterable[nn.Module], see: Callable[[nn.Module, Tensor], obj
 
 
 def as_rows(values: Tensor, axis: int, size: int, *, has_padding: bool = True) -> Floats:
-    """A row of nothing but zeros is padding, unless a row is a single number. Infinity becomes NaN."""
+    """Where rows may be steps of a sequence, one of several zeros and nothing else is padding. Infinity becomes NaN."""
     rows = values.detach().movedim(axis if values.ndim >= -axis else -1, -1).reshape(-1, size)
     rows = rows[rows.any(1)] if has_padding and size > 1 and rows.any() else rows
     if len(rows) > (room := max(BATCH_ROWS, MOST_VALUES // size)):
@@ -77,7 +77,7 @@ def met_in(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> Me
             for scaler, rows in _wanted(model, objective, batches):
                 found.rows[scaler].append(rows)
         for batch in batches if found.places else ():
-            with tolerated(), found.recording(ends_the_pass=True):
+            with tolerated(), found.recording(nested.rows_in(batch), ends_the_pass=True):
                 objective.loss(model, batch)
     return found.met
 
@@ -94,7 +94,7 @@ class Inputs:
     def met(self) -> Met:
         return {place: np.concatenate(rows) for place, rows in self.rows.items()}
 
-    def recording(self, *, ends_the_pass: bool = False) -> AbstractContextManager[None]:
+    def recording(self, batch_rows: int, *, ends_the_pass: bool = False) -> AbstractContextManager[None]:
         waiting = set(self.places)
 
         def see(layer: nn.Module, values: Tensor) -> None:
@@ -103,7 +103,8 @@ class Inputs:
             size, learned = (
                 (place.limits.shape[1], ()) if isinstance(place, Clamp) else (place.scaling.size, place.scaling.learned)
             )
-            self.rows[place].append(rows := as_rows(values, channel_axis(layer), size))
+            is_table = values.shape[:-1] == (batch_rows,)
+            self.rows[place].append(rows := as_rows(values, channel_axis(layer), size, has_padding=not is_table))
             for start, end in learned:
                 rows[:, start:end] = np.nan
             waiting.discard(layer)

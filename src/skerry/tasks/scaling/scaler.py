@@ -87,9 +87,10 @@ class InputScaler(Scaler):
         axis = channel_axis(module)
         if raw.layout == torch.strided and not raw.is_nested and not torch.compiler.is_compiling():
             self.refresh(raw.device)
-            if torch.is_grad_enabled() and self.scaling.size in (1, raw.shape[axis]):  # a 0 may be padding
+            if torch.is_grad_enabled() and self.scaling.size in (1, raw.shape[axis]):  # a 0 may be a mask
                 rows = raw.detach().movedim(axis, -1).reshape(-1, raw.shape[axis])
-                far = (((rows - self._means).abs() > SPIKE_SPREADS * self._spreads) & (rows != 0)).any(0)
+                counts = (rows != 0) | (~rows.any(1, keepdim=True) & (raw.ndim == 2 and raw.shape[1] > 1))
+                far = (((rows - self._means).abs() > SPIKE_SPREADS * self._spreads) & counts).any(0)
                 self._far = far if self._far is None else far | self._far.to(far.device)
         if self._is_identity:
             return raw
