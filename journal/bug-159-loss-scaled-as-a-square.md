@@ -18,7 +18,8 @@ that write the targets had a scale, so a variance had to grow to 250,000 in step
 **Fix.** The hook is gone. The loss is taken as it is written, and its whole gradient is divided by
 [one constant](one-constant.md). A loop's constant is measured on the loop's own loss. A loop that states none is refused if its
 gradient is in other units than the task's, also without passes. An output that the loss wants a hundred times larger
-than the model makes it is refused, with a line that multiplies it.
+than the model makes it is refused, with a line that multiplies it. So is one that starts where the loss is over 32 times too large:
+a logarithm of a variance scored 85 without that line, and 98 with it.
 
 **Cost.** torch's own losses no longer count each target in its own spread, and nor does a squared error that a loop writes by hand.
 With targets in unlike units they are refused, and the refusal prints the spreads. A stopped run of an earlier release goes on

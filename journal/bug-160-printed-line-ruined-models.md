@@ -25,6 +25,8 @@ and told how to reach them. A stopped run of an earlier release keeps the old fo
 The checks of outputs that are out of reach are a new file, and raise the ceilings of `tasks` and `tasks/checks`.
 
 **What is left.** A model that needs the wrapper, and whose `forward` also counts on raw units in a way that gives neither large
-values nor NaN, is not noticed. A mask of zeros is an example.
+values nor NaN, is not noticed. A mask of zeros is an example. For a model that returns a distribution, the printed line must move a
+layer's own outputs. If a softplus follows, the scale may then fall to 0, and torch raises. A variance whose softplus is in
+the loss has the same weakness, and scored 83 for 98 in kW.
 
 **Test.** `tests/tasks/test_exact_scaling.py` pastes each line and scores the shipped model.

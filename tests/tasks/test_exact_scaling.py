@@ -260,6 +260,14 @@ def pasted_until_planned(build, **hooks):
     raise AssertionError("plan refuses its own lines")
 
 
+def named():
+    return Net(lambda m, x: dict(zip("ab", m.heads(x), strict=True)), heads=two_heads(F.softplus))
+
+
+def normal():
+    return Net(lambda m, x: torch.distributions.Normal(*m.heads(x)), heads=two_heads(torch.exp))
+
+
 def side_by_side():
     return Net(lambda m, x: torch.cat(m.heads(x), 1), heads=two_heads(F.softplus))
 
@@ -270,8 +278,11 @@ def side_by_side():
         (lambda: two_heads(F.softplus), lambda out: out, OTHER),
         (lambda: two_heads(F.softplus), lambda out: out, skerry.Contract(skerry.Quantities(), outputs=first)),
         (side_by_side, lambda out: out.chunk(2, 1), OTHER),
+        (named, lambda out: [*out.values()], OTHER),
+        (normal, lambda out: (out.mean, out.variance), OTHER),
+        (two_heads, lambda out: (out[0], out[1].exp()), skerry.Contract(skerry.Quantities(), outputs=first)),
     ],
-    ids=["other", "quantities", "in one tensor"],
+    ids=["other", "quantities", "in one tensor", "in a dict", "in a distribution", "as a logarithm"],
 )
 def test_a_variance_ships_in_raw_units_with_the_printed_lines(build, parts, contract):
     loss = of_errors(lambda out, y: F.gaussian_nll_loss(parts(out)[0], y, parts(out)[1]))
@@ -279,6 +290,12 @@ def test_a_variance_ships_in_raw_units_with_the_printed_lines(build, parts, cont
     x, y = power(99)
     mean, variance = parts(shipped(*built, data=power)(x))
     assert r2(mean, y) > 0.95 and 0.9 < ((y - mean).abs() < 1.96 * variance.sqrt()).float().mean() < 0.99
+
+
+def test_an_absolute_error_of_flat_outputs_is_not_taken_for_a_broadcast():
+    hooks = {"build_model": lambda: mlp(1, nn.Flatten(0)), "loss": of_errors(lambda out, y: F.l1_loss(out, y[:, 0]))}
+    built = planned(**mended(**hooks, site_data=lambda site: power(site.index), CONTRACT=OTHER))
+    assert r2(shipped(*built, data=power)(power(99)[0])[:, None], power(99)[1]) > 0.97
 
 
 def test_a_loss_that_calls_the_parts_of_a_wrapped_model_is_told_how():

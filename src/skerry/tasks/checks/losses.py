@@ -127,8 +127,11 @@ def broadcast_refusal(objective: Objective, model: nn.Module, batch: Any, task_n
         outputs, labels = parts.run(model), parts.targets
         if outputs.shape != labels.shape and outputs.numel() == labels.numel() and labels.min() < labels.max():
             ranks = labels.flatten().argsort().argsort().double().add(0.5).div(labels.numel()).view_as(outputs)
-            best, worst, halved = (loss_for(each, labels) for each in (ranks, 1 - ranks, ranks / 2))
-            reads_labels = best.dtype == torch.float64 and best != loss_for(ranks, labels.max().expand_as(labels))
+            low, high = labels.min().double(), labels.max().double()  # an absolute error sees no order outside these
+            best, worst, halved = (loss_for(low.lerp(high, each), labels) for each in (ranks, 1 - ranks, ranks / 2))
+            reads_labels = best.dtype == torch.float64 and best != loss_for(
+                low.lerp(high, ranks), labels.max().expand_as(labels)
+            )
             if reads_labels and (best - worst).abs() < ROUNDING * (best - halved).abs():
                 return BadInput(
                     f"{task_name}: loss() compares each output with the labels of all rows, since one is a column and "

@@ -18,11 +18,12 @@ from skerry.tasks.ranges.slopes import has_floor
 from skerry.tasks.scaling.far import FAR_SPREADS
 from skerry.tasks.scaling.last_layers import writers
 from skerry.tasks.scaling.scaler import OutputScaler
-from skerry.tasks.scaling.standardized import Standardized
+from skerry.tasks.scaling.standardized import Standardized, Units
 from skerry.tasks.tracing.passes import trial_pass
 from skerry.tensors.scales import is_identity
 
 UNREACHED = 100.0  # an output that is so many times too small will not get there
+SWAMPED = 32.0  # times its later size, at which a loss's first gradients leave the later ones too small a step
 LARGEST, STEP = 1e20, 10**0.5  # of the levels that are tried for an output
 MOST_COLUMNS = 16  # of an output, that are tried one by one
 
@@ -68,21 +69,22 @@ def outputs_problem(model: nn.Module, objective: Objective, batches: Any) -> str
         if not objective.own_loss or _raw_scales(objective, batches) is None:
             return None
         batch = for_model(copied(batches[0]), model)
-        for layer in [model, *(each.layer for each in scalers_of(model) if each.scaling.outputs)]:
-            if (result := _result(layer, model, objective, batch)) is None:
+        own = model.model if isinstance(model, Standardized) else model
+        last = (each for each in scalers_of(model) if each.scaling.outputs and not isinstance(each.layer, Units))
+        paths = {each.layer: each.scaling.modules[0] for each in last}
+        for layer in own, *paths:
+            result = _result(layer, model, objective, batch)
+            if not _line(result, {}):  # the loss calls the model's parts, or it returns an object of its own
                 continue
             levels = _far_levels(result, partial(_loss_if, layer=layer, model=model, objective=objective, batch=batch))
-            if levels and layer is model and (line := _line(result, levels)):
-                return (
-                    "the loss wants an output far larger than the model can make it. To give it that size, add this "
-                    f"to build_model, before its return: model.register_forward_hook(lambda _, __, out: {line})"
-                )
+            path = paths.get(layer, "").removeprefix("model." * isinstance(model, Standardized))
             if levels:
                 return (
-                    f"the loss wants outputs of about {next(iter(levels.values())):.0e}, which the model cannot reach. "
-                    "If they are meant to equal the targets, state Quantities(). Otherwise multiply them by that"
+                    "the loss wants an output far from where the model starts. To give it that size, add this to "
+                    f"build_model, before its return: model{f'.get_submodule({path!r})' * bool(path)}"
+                    f".register_forward_hook(lambda _, __, out: {_line(result, levels)})"
                 )
-            if layer is model:
+            if layer is own:
                 break
     return None
 
@@ -119,25 +121,34 @@ def _loss_if(changes: Changes, layer: nn.Module, model: nn.Module, objective: Ob
             yield each
 
     hook = layer.register_forward_hook(lambda _, __, real: with_leaves(real, changed(real)))
-    with hook, torch.random.fork_rng(devices=[]), torch.enable_grad():
+    with hook, tolerated(), torch.random.fork_rng(devices=[]), torch.enable_grad():
         return float(objective.loss(model, copied(batch)).detach().nan_to_num(torch.inf))
+    return torch.inf
 
 
 def _far_levels(result: Any, loss_if: Callable[[Changes], float]) -> Changes:
-    """The constants that the loss likes best for those outputs that are far too small for it."""
+    """The constants that the loss likes best for outputs that are far too small, or that make it far too large."""
     found = Changes()
+
+    def with_level(place: int, column: int | None, level: float) -> float:
+        return loss_if(found | {(place, column): level})
+
     for place, each in enumerate(leaves(result)):
         if not (isinstance(each, Tensor) and each.is_floating_point() and each.ndim):
             continue
         for column in range(each.shape[-1]) if each.ndim > 1 and 1 < each.shape[-1] <= MOST_COLUMNS else [None]:
             size = float((each if column is None else each[..., column]).detach().abs().max())
-            for level in UNREACHED * max(1, size / STEP), -UNREACHED * max(1, size / STEP):
-                now = loss_if(found | {(place, column): level})
-                if now < loss_if(found | {(place, column): level / STEP}) and now < loss_if(found):
-                    while abs(level) < LARGEST and (then := loss_if(found | {(place, column): STEP * level})) < now:
+            before, at = loss_if(found), partial(with_level, place, column)
+            for level in (sign * STEP * max(size, least) for least in (1, UNREACHED / STEP) for sign in (1, -1)):
+                if (now := at(level)) < before and now < at(level / STEP):
+                    while abs(level) < LARGEST and (then := at(STEP * level)) < now:
                         now, level = then, STEP * level
-                    found |= {(place, column): float(f"{level:.1g}")} if abs(level) < LARGEST else {}
-                    break
+                    is_far = abs(level) >= UNREACHED * max(1, size / STEP) or before - now > SWAMPED * max(1, abs(now))
+                    if is_far and abs(level) < LARGEST:
+                        found[place, column] = min(
+                            (float(f"{level * STEP ** (k / 4):.2g}") for k in range(-3, 4)), key=at
+                        )
+                        break
     return found
 
 

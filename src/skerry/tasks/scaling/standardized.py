@@ -8,6 +8,8 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.data.nested import leaves, with_leaves
+
 Ranges = Sequence[tuple[float, float]]
 
 SPREADS = 4.0  # in a range, which so maps to -2..2
@@ -101,7 +103,8 @@ class Standardized(nn.Module):
         outputs = self.model(*args, **kwargs)
         if self.targets is None:
             return outputs
-        return self.targets(outputs) if isinstance(outputs, Tensor) else (self.targets(outputs[0]), *outputs[1:])
+        first, *others = leaves(outputs)
+        return with_leaves(outputs, iter([self.targets(first), *others]))
 
 
 def clamped(model: nn.Module, features: Ranges, axis: int = -1, targets: Ranges | None = None) -> nn.Module:
