@@ -66,7 +66,8 @@ def fit(
         extra |= options.pop("extra", None) or {}
         if trainer.lightning_module.automatic_optimization:
             options.setdefault("loss", partial(_training_loss, trainer, model))
-        with join(bundle, model, first, extra=extra, **{"schedule": schedule} | options) as run:
+        options.setdefault("schedule", schedule)
+        with join(bundle, model, first, extra=extra, **options) as run:
             yield run
 
     with on_sigterm(), closing(limits), Epochs(loader, joined, limits.go_on, limits.stop) as epochs:
