@@ -20,6 +20,7 @@ Only the last was built. The others were worked through on the cases of `tests/m
 
 The sums of a frost followed by a heat wave look just like those of twins: a large gain on withheld rows, and a smaller but real loss on held-out ones. No rule gets both right, so that answer is undecided, and `verify` fails.
 Against the average, the held-out rows' favourite then ships and the other file is kept. Against the parent, the run's model ships, since the user has the parent's file already.
+That was wrong for a ruined model: one that called most rows a new class had "found" it, and shipped at 14% over a parent of 94%. So the parent is kept if the other has given up more recall than a whole class has, and more than it has gained. `verify` still fails.
 
 Withheld rows that lack the classes for which a model is wanted have [flattered it by 26 points](one-verdict.md#a-site-that-only-gossiped). So they may turn a slight loss, but never make a ranking undecided.
 
@@ -36,3 +37,6 @@ Applying `may_miss` alone would throw away a frost that one small site has met. 
 ## What is left
 
 The ranking is still a chain of cases, and `_overlook` remains beside the appeals because it sees single classes. The parent meets only the winner, so two slight losses can add up.
+
+Three stray labels that the passes learn by heart pass for a new fault, at a cost of under 2 points. I looked at weighing the false alarms against the class's share of the rows. But with balanced accuracy, a real fault that is as rare gets as many.
+A month with fainter cases of a fault is taken for a contradiction of the kept rows. Its recalls are like those of a fault that was half relabelled, so telling them apart needs more than the seal's sums. Each has an expected failure in `test_ranking.py`.

@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.hits import Hits
+from skerry.formats.reporting import conflicts
 from skerry.formats.score import Metric
 from skerry.formats.withheld import pool
 from skerry.tasks.scoring import Prediction
 from skerry.validation.sums import Summing, Trial
 from tests.merge.test_verdict import ROWS
-from tests.merge.verdicts import Standing, hearing
+from tests.merge.verdicts import Standing, hearing, prefers_parent
 
 BETTER, WORSE, UNDECIDED = "better", "worse", "undecided"
 MILD, FROST = 0.5, 8.0  # errors, of a target whose spread is 10
@@ -58,7 +59,7 @@ def answer(rival, withheld, heldout=None, months=(), trained=(), fitted=None, ch
     found = hearing(replace(sums, fitted=fitted and of(fitted)), chosen, [Standing(ROWS, True, True)])
     if rival == "average":
         return UNDECIDED if found.verdict.undecided else BETTER if found.verdict.ships else WORSE
-    assert not (found.on_parent.undecided and found.on_parent.is_kept), "no doubt throws a run's work away"
+    assert not (found.on_parent.undecided and found.on_parent.is_kept)
     return UNDECIDED if found.on_parent.undecided else WORSE if found.on_parent.is_kept else BETTER
 
 
@@ -165,3 +166,27 @@ def against_its_loss(rival, chosen, **summing):
 def test_the_headline_decides_whatever_the_loss_or_the_errors_say(rival):
     assert not against_its_loss(rival, None, goes_by_loss=True)
     assert against_its_loss(rival, Metric.named("loss"))
+
+
+@pytest.mark.parametrize("rows", [0, 400], ids=["only its training rows show it", "rows judge it"])
+def test_a_model_that_gives_up_two_classes_for_a_new_one_does_not_replace_its_parent(rows):
+    ours, theirs = (Hits((128, 128, 128), each) for each in ((0, 0, 128), (120, 120, 0)))
+    sums = sums_of(classes([3000, 400, rows], [0, 0, 1], [0.95, 0.95, 0]), "parent")
+    found = hearing(replace(sums, trained=(ours, ours, theirs)), None, [Standing(ROWS, True, True)]).on_parent
+    assert found.is_kept and found.undecided
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a real fault of three rows gives the same sums")
+def test_three_stray_labels_that_are_known_by_heart_do_not_replace_the_parent():
+    ours, theirs = (Hits((128, 128, 3), (120, 120, each)) for each in (3, 0))
+    sums = sums_of(classes([4000, 200, 0], [0.988, 0.9, 0], [1, 0.9, 0]), "parent")
+    assert prefers_parent(replace(sums, trained=(ours, ours, theirs)), None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="half of a fault under a new label gives the same recalls"
+)
+def test_fainter_cases_of_a_fault_do_not_contradict_the_kept_rows():
+    recent, kept = (classes([4000, 400, 0], [1, new, 0], [1, old, 0]) for new, old in ((0.46, 0.25), (0.99, 0.96)))
+    months = sums_of(recent, "parent"), sums_of(kept, "parent")
+    assert not conflicts(replace(months[0], months=months), None)

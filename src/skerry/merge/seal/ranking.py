@@ -70,6 +70,12 @@ def is_far_behind(sums: Withheld, chosen: Metric | None) -> bool:
     return any(_matters(each, chosen, -1) for each in (sums, _heldout_of(sums)) if each and each.final)
 
 
+def gives_up_more(sums: Withheld) -> bool:
+    """Whether the final model loses more recall than a whole class has, and more than it gains, on all that judge."""
+    recalls = [*filter(None, map(_recall_changes, filter(None, (sums, _heldout_of(sums)))))]
+    return bool(recalls) and all(each.changes.clip(max=0).sum() < -1 and each.changes.sum() < 0 for each in recalls)
+
+
 def witness(sums: Withheld) -> Withheld:
     """The rows that say best how large a gain is."""
     return heldout if (heldout := _heldout_of(sums)) and _is_suspect(sums) else sums

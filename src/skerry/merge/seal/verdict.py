@@ -9,7 +9,7 @@ task's contract allows a share of the weight to go unheard, and no whole class. 
 loss of those rows, and `verify` fails whichever model ships.
 
 The winner then meets the parent, if there is one, in the same ranking. Any site that has not scored may have taught it
-something, so the parent is kept only on a decided ranking that those sites could not turn.
+something, so the parent is kept only if those sites could not turn the ranking.
 
 Rows that only the candidate cannot score are in no sum. They count as wholly lost, so no site has a veto.
 """
@@ -27,7 +27,7 @@ from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.scorecard import FEW
 from skerry.formats.setbacks import CLASS_POINTS
 from skerry.formats.withheld import Withheld
-from skerry.merge.seal.ranking import BALANCED, is_far_behind, lacks_headline, rank, witness
+from skerry.merge.seal.ranking import BALANCED, gives_up_more, is_far_behind, lacks_headline, rank, witness
 from skerry.merge.stakes import OWN_SHARE, SOLE_SHARE, Held, Stakes
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
@@ -102,7 +102,8 @@ def parents_verdict(sums: Withheld, chosen: Metric | None, stakes: Stakes, sites
     if 2 * judged <= weight:
         return ParentsVerdict()
     if (ranking := rank(sums, chosen)).is_ahead or ranking.is_undecided:
-        return ParentsVerdict(undecided=PARENT_DISPUTED * ranking.is_undecided)
+        is_kept = not ranking.is_ahead and gives_up_more(sums)  # as by calling most rows the new class
+        return ParentsVerdict(is_kept, undecided=PARENT_DISPUTED * ranking.is_undecided)
     rows, away = witness(sums), {*sites.silent, *sites.with_gaps}
     is_open = bool(_too_much(rows, stakes, sites.awaited))
     if not is_far_behind(sums, chosen):  # so shipping it costs little, whatever the others would have said
