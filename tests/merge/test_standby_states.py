@@ -66,6 +66,27 @@ def test_a_rival_state_gives_way_to_the_next_step():
     asyncio.run(scenario())
 
 
+def test_a_step_that_a_later_visit_has_overtaken_replaces_nothing():
+    async def scenario():
+        standby, may_step = Site(owner := Site()), asyncio.Event()
+
+        async def step(*given):
+            await may_step.wait()
+            return await owner.step(*given)
+
+        standby.step = step
+        late = asyncio.create_task(standby.make_step(1, b"other"))
+        await asyncio.sleep(0)
+        for number in range(1, TOTALS_KEPT + 2):
+            await owner.make_step(number, b"+")
+        assert await standby.copy_step(TOTALS_KEPT + 1)
+        may_step.set()
+        await late
+        assert await standby.held() == await owner.held()
+
+    asyncio.run(scenario())
+
+
 def test_a_standby_whose_processor_rounds_otherwise_drifts_for_only_so_many_steps():
     async def scenario():
         standby = Site(owner := Site(), quirk=b"!")

@@ -9,7 +9,6 @@ An excused site that is in the passes again tells its neighbours, and those in o
 
 import asyncio
 from collections.abc import Callable, Collection
-from contextlib import suppress
 
 import msgspec
 
@@ -31,7 +30,8 @@ class FinishOrder:
         self._order: Order | None = None
         self._end: End | None = None  # its deed
         self._untold: set[int] = set()
-        self._is_open = False
+        self._retries = context.disk_backoff(0.25)
+        self._is_open = self._will_save = False
         self.quick, self.gives_up = asyncio.Event(), asyncio.Event()
         self.readiness: Callable[[], Readiness] = lambda: "ready"
         log.follow(self._obey)
@@ -87,8 +87,18 @@ class FinishOrder:
         return Finish(self._order, tuple(site for site in excused if site not in self._context.excuses.sites))
 
     async def _save(self) -> None:
-        with suppress(OSError):  # on a full disk, the neighbours remember it
+        """Nobody waits for a full disk."""
+        try:
             await self._control_db.put({RETURNED_KEY: msgspec.msgpack.encode(self._news().returned)})
+        except OSError:
+            if not self._will_save:
+                self._will_save = True
+                self._context.tasks.spawn(self._save_later())
+
+    async def _save_later(self) -> None:
+        await self._retries.sleep()
+        self._will_save = False
+        await self._save()
 
     def _obey(self) -> None:
         end, peers, excuses = (

@@ -5,7 +5,6 @@ own until the task is mended. A site then greets each neighbour that was last kn
 """
 
 import asyncio
-from contextlib import suppress
 
 import msgspec
 
@@ -68,13 +67,16 @@ class TaskNews:
 
     async def _keep_record(self) -> None:
         context, task = self._context, self._context.task
-        logged = task.own_digest, task.own_digest
+        logged, retries = (task.own_digest, task.own_digest), context.disk_backoff(0.25)
         while True:
             if logged != (logged := (task.own_digest, task.digest)):
                 context.emit("task_stale" if task.is_stale else "task_updated", own=logged[0], run=logged[1])
             if task.newest == self._stored:
                 await change(task.changed)
                 continue
-            self._stored = task.newest
-            with suppress(OSError):  # on a full disk, the neighbours remember it
-                await self._control_db.put({KEY: msgspec.msgpack.encode(self._stored)})
+            try:
+                await self._control_db.put({KEY: msgspec.msgpack.encode(newest := task.newest)})
+            except OSError:
+                await change(task.changed, deadline=now() + retries.delay_s())
+            else:
+                self._stored = newest

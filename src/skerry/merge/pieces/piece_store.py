@@ -1,4 +1,7 @@
-"""The pieces that this site holds. A piece counts as held only once it is on disk."""
+"""The pieces that this site holds. A piece counts as held only once it is on disk.
+
+Some pieces are written again and again. Puts take effect in the order of their calls, however often each is tried.
+"""
 
 import asyncio
 import math
@@ -12,6 +15,7 @@ from skerry.storage.disk import Disk
 from skerry.waiting import Signal, now, until
 
 HANGS = "a write is taking very long"
+TRIAL_KEY = "room"  # of no piece
 
 
 class PieceStore:
@@ -24,6 +28,7 @@ class PieceStore:
         self.grew_at = 0.0
         self.failure: str | None = None  # why the latest write failed, if it did
         self.recovered_at = -math.inf
+        self._unwritten = defaultdict[str, dict[object, dict[str, bytes]]](dict)  # the entries of each series' puts
 
     async def open(self) -> None:
         for key in await self._disk.keys():
@@ -32,10 +37,17 @@ class PieceStore:
                 self.held[series].add(int(piece))
 
     async def put(self, series: str, pieces: Mapping[int, bytes]) -> None:
-        """Waits for as long as the disk is full."""
-        retries = self._context.disk_backoff(0.5)
-        while not await self._write({piece_key(series, piece): data for piece, data in pieces.items()}):
-            await retries.sleep()
+        """Waits for as long as the disk is full. An earlier put that still waits takes on the newer values."""
+        retries, puts, own = self._context.disk_backoff(0.5), self._unwritten[series], object()
+        entries = {piece_key(series, piece): data for piece, data in pieces.items()}
+        for earlier in puts.values():
+            earlier.update({key: entries[key] for key in earlier.keys() & entries.keys()})
+        puts[own] = entries
+        try:
+            while not await self._write(entries):
+                await retries.sleep()
+        finally:
+            del puts[own]
         self.held[series].update(pieces)
         self.grew_at = now()
         for piece in self.begun[series].keys() & pieces:
@@ -68,7 +80,7 @@ class PieceStore:
             if self.failure != str(error):
                 self._context.emit("disk_error", cause=str(error))
             if not self.failure:
-                self._context.tasks.spawn(self._wait_for_room(entries))
+                self._context.tasks.spawn(self._wait_for_room(sum(map(len, entries.values()))))
             self.failure = str(error)
             return False
         if self.failure:
@@ -88,7 +100,7 @@ class PieceStore:
             elif not self.failure:
                 self.failure = HANGS
                 self._context.emit("disk_error", cause=HANGS)
-                self._context.tasks.spawn(self._wait_for_room(entries))
+                self._context.tasks.spawn(self._wait_for_room(sum(map(len, entries.values()))))
 
         timer = loop.call_later(self._context.patience_s, look, False)
         try:
@@ -96,12 +108,17 @@ class PieceStore:
         finally:
             timer.cancel()
 
-    async def _wait_for_room(self, entries: Mapping[str, bytes]) -> None:
-        """Nothing is pulled while the disk fails, and the write that found that out may have been cancelled."""
+    async def _wait_for_room(self, size_bytes: int) -> None:
+        """Nothing is pulled while the disk fails, and the write that found that out may have been cancelled.
+
+        Its pieces may have been replaced or dropped since, so zeros are tried in their place.
+        """
         retries = self._context.disk_backoff(0.5)
         while self.failure:
             await retries.sleep()
-            await self._write(entries)
+            if self.failure and await self._write({TRIAL_KEY: bytes(size_bytes)}):
+                with suppress(OSError):
+                    await self._disk.drop([TRIAL_KEY])
 
     async def get(self, series: str, pieces: Iterable[int]) -> dict[int, bytes]:
         """Those of the pieces that are held. One that turns out to be damaged is held no longer."""

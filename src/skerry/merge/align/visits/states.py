@@ -84,6 +84,7 @@ class States:
     def __init__(self, store: PieceStore, desk: Desk, calls: Calls) -> None:
         self._store, self._desk, self._calls = store, desk, calls
         self._unsaved: dict[int, bytes] = {}
+        self._ages: dict[int, tuple[int, int]] = {}  # the number and the steps of each part's last put
         self._steps = defaultdict[int, deque[Step]](lambda: deque(maxlen=TOTALS_KEPT))  # that led to each state
         self._changed = Signal()
 
@@ -93,7 +94,11 @@ class States:
         return [_DATED.decode(found[part]) if part in found else Dated() for part in parts]
 
     def put(self, part: int, dated: Dated, steps: Sequence[Step] = ()) -> None:
-        """With the steps that have led to it, if the site has made them."""
+        """With the steps that have led to it, if the site has made them. A later visit's may have come meanwhile."""
+        number, made = self._ages.get(part, (0, 0))
+        if dated.number < number and dated.state.steps <= made:
+            return
+        self._ages[part] = dated.number, dated.state.steps
         kept = self._steps[part]
         if not (steps and kept and _after(kept[-1]) == steps[0].base):
             kept.clear()
