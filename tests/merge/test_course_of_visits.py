@@ -72,8 +72,11 @@ def test_waits_for_absent_sites_are_made_up_and_while_one_is_away_as_far_as_was_
     assert course.passes == pytest.approx(passes, abs=2) and course.progress > 0.99 and max(shares) < 0.01
 
 
-def test_a_cell_that_was_dark_makes_its_visits_later():
-    assert run(is_dark=lambda cell, lap: cell == 2 and 5 < lap < 15)[0].passes == run()[0].passes
+def test_a_cell_that_was_dark_costs_the_others_no_visit_and_makes_only_one_after_their_last():
+    course, left, _ = run(is_dark=lambda cell, lap: cell == 2 and 5 < lap < 15)
+    calm, calmly_left, _ = run()
+    assert (course.passes, course.progress) == (calm.passes - 8, 1)
+    assert left == [each + 8 * VISIT_BYTES * (cell == 2) for cell, each in enumerate(calmly_left)]
 
 
 @pytest.mark.parametrize(("took_s", "passes"), [(30, 133), (300, 90)])

@@ -70,6 +70,8 @@ class Course(Message, frozen=True):
     is_unlearned: bool = False  # sites have returned when too few visits were left to go back to where they left
     extension: Purchase | None = None
     unawaited: Count = 0  # visits that were made while more weight was away than may be missed
+    dry: Sites = ()  # cells whose working members could not pay for their last visit
+    turn: Count = 0  # the cell that is being called, or else is next in the ring
 
     @property
     def bought(self) -> Purchase:

@@ -120,6 +120,9 @@ class _Run:
         unusable = max(0.0, unusable_bytes(plan, sizes, len(spares)) - rules.CAUTION * plan.visit_bytes)
         before = rules.counted(self.course, cell, [each - unusable for each in spares.values()], costs)
         before = absences.noted(before, self._cells[cell], spares)
+        if rules.sits_out(plan, before, cell, self._baton.number):
+            self.course = shifts.taken(before, cell, None)
+            return True
         senders = [site for site in spares if ledger.free(site) >= GRADIENT_MARGIN * plan.gradient_bytes]
         senders, laps = rotated(senders, before.passes), before.affords[cell]
         seated = (site for owners in self._baton.seats for site in owners if self._deaths.get(site, 2) > furthest)

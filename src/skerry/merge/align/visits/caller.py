@@ -183,6 +183,8 @@ async def _roster(
     course = absences.noted(absences.noted(course, failing, ()), context.members, {*readings, *declining} - failing)
     course = absences.departed(course, baton.course)
     laps = course.affords[cell]
+    if rules.sits_out(plan, course, cell, baton.number):
+        return Roster(replace(baton, course=shifts.taken(course, cell, None)), context.me, line)
     to_come = min(laps, rules.visits_left(plan, course) / len(course.affords))
     owed = {site: round(owed_bytes(plan, 1 / len(baton.seats))) for site in chain(*baton.seats)}  # to a successor
     sizes = {

@@ -3,13 +3,18 @@
 Each visit takes an even share of the progress that is left, among the visits that the fleet can still make. That number
 follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
 Time that went into waiting for absent sites is made up, so a fault delays the run and takes no passes from it.
+
+The visits end for all cells together, since cells that went on alone would undo what the others have taught. So bytes
+count only while a majority of the cells can pay. Richer cells keep the rest, and poorer ones spread their visits.
 """
 
+import math
 from collections.abc import Collection
 from statistics import fmean, median
 
 from msgspec.structs import replace
 
+from skerry.fleet.cells import majority
 from skerry.formats.align import BACK_TOO_LATE, ORDERED, SHORT_OF_BYTES
 from skerry.formats.orders import Purchase
 from skerry.formats.visit_messages import Course
@@ -35,6 +40,7 @@ ENDING_SLACK = 1.25
 SHIFTS_MEMORY = 6  # in laps, since a cell's first visit of a shift costs several times its others
 STEEPEST = 12.0  # after a setback, the schedule runs at most this many times as fast
 FINISHING = 0.85  # of the progress: members that send after this, or in the last lap, count as finishers
+GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples fill the unit interval most evenly
 
 
 def first(plan: VisitPlan, cells: int) -> Course:
@@ -43,7 +49,7 @@ def first(plan: VisitPlan, cells: int) -> Course:
 
 def counted(course: Course, cell: int, spares: Collection[float], costs: Collection[float]) -> Course:
     """With a roll call: the bytes that the cell's working members have left, and what their last lap has cost them."""
-    course = replace(course, dark=tuple(each for each in course.dark if each != cell))
+    course = replace(course, dark=tuple(each for each in course.dark if each != cell), turn=cell)
     if not spares:
         return skipped(course, cell, NO_TRAINERS)
     if costs:
@@ -51,7 +57,8 @@ def counted(course: Course, cell: int, spares: Collection[float], costs: Collect
         course = replace(course, visit_bytes=_towards(course, course.visit_bytes, fmean(costs), laps))
     most = RICHEST * median(spares) + course.visit_bytes
     visits = fmean(max(0, min(most, each)) for each in spares) / course.visit_bytes - CAUTION
-    return _affording(course, cell, visits)
+    dry = [each for each in course.dry if each != cell] + [cell] * (visits < 1)
+    return replace(_affording(course, cell, visits), dry=tuple(dry))
 
 
 def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
@@ -84,7 +91,7 @@ def extended(plan: VisitPlan, course: Course, bought: Purchase) -> Course:
         return course
     visits, left = (bought.more_bytes - course.bought.more_bytes) / course.visit_bytes, visits_left(plan, course)
     affords = tuple(each + visits * (cell not in course.dark) for cell, each in enumerate(course.affords))
-    course = replace(course, affords=affords, extension=bought)
+    course = replace(course, affords=affords, extension=bought, dry=())
     before, after = (max(1, course.tries + max(0, each)) for each in (left, visits_left(plan, course)))
     return replace(course, progress=course.progress * before / max(before, after))
 
@@ -133,13 +140,20 @@ def visits_left(plan: VisitPlan, course: Course) -> int:
     return int(min(_limits(plan, course).values()))
 
 
+def sits_out(plan: VisitPlan, course: Course, cell: int, number: int) -> bool:
+    """Whether a cell with too few bytes leaves this visit out, so that it still has one in the last two laps."""
+    turns = _turns(course)[cell] * visits_left(plan, course) / max(1, _paid_visits(course))
+    visits, lap = int(course.affords[cell]), (number - 1) // len(course.affords)
+    return not is_over(plan, course) and 1 <= visits < turns - 1 and (visits - 1) / (turns - 2) < lap * GOLDEN % 1
+
+
 def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
     left, limits = visits_left(plan, course), _limits(plan, course) | {LATE: _by_the_clock(plan, course)}
     trouble = min(limits, key=limits.__getitem__)
     if trouble != LATE and course.trouble in (DARK, NO_TRAINERS):
         trouble = course.trouble
     progress = 1 - (1 - course.progress) * (left - 1) / left
-    course = _affording(course, cell, course.affords[cell] - 1)
+    course = replace(_affording(course, cell, course.affords[cell] - 1), turn=(cell + 1) % len(course.affords))
     course = replace(course, is_finishing=progress > FINISHING or left <= len(course.affords) + 1)
     return replace(course, progress=progress, earlier_progress=course.progress, trouble=trouble)
 
@@ -207,7 +221,25 @@ def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     planned = plan.laps * len(course.affords)
     in_time = max(_by_the_clock(plan, course), _without_faults(plan, course), LEAST_SHARE * planned - course.tries)
     most = (MOST_SHARE + RELEARNING_SHARE * course.was_set_back) * (planned + course.bought.passes)
-    return {None: most - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
+    return {None: most - course.tries, SHORT_OF_BYTES: _paid_visits(course), LATE: in_time}
+
+
+def _paid_visits(course: Course) -> int:
+    return sum(map(min, map(int, course.affords), _turns(course)))
+
+
+def _turns(course: Course) -> list[int]:
+    """That each cell has before too few can pay. One that cannot work now may be back, so it does not count as dry.
+
+    The visits of a round of shifts come first. All others are counted in the order of the ring.
+    """
+    cells, rota = len(course.affords), course.rota
+    owed = rota.owed if rota.owed and not rota.is_over else (0,) * cells
+    places = [(cell - course.turn) % cells for cell in range(cells)]
+    laps = {cell: int(each) for cell, each in enumerate(course.affords) if each} | dict.fromkeys(course.dry, -1)
+    dry_at = sorted(places[cell] + cells * (each - owed[cell]) for cell, each in laps.items())
+    end = max(dry_at[: cells - majority(cells) + 1], default=0)
+    return [max(0, first + math.ceil((end - place) / cells)) for first, place in zip(owed, places, strict=True)]
 
 
 def _room_s(plan: VisitPlan, course: Course) -> float:

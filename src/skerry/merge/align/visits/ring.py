@@ -7,6 +7,7 @@ After each lap in which no cell has got anywhere, the baton rests for longer.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Container
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -150,7 +151,8 @@ class Ring:
             is_taken = is_open and await self._offer(offered, baton)
             if not (is_taken or dark):
                 others = (each for each in range(cells) if each != cell)
-                looks = (self._glance(each, course) if each in doubted else self._find(each) for each in others)
+                find = partial(self._find, needs_quorum=True)  # a split leaves members of a cell on both sides
+                looks = (self._glance(each, course) if each in doubted else find(each) for each in others)
                 sights = await asyncio.gather(*looks)
                 dark = set(range(cells)) - {context.topology.cell_of(each[0]) for each in sights if each}
             if is_taken or self.baton.number > baton.number:

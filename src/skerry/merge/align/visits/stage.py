@@ -356,7 +356,8 @@ class Visits:
         if context.me not in marked(baton.course.missed) and not self._may_still_lag():
             context.excuses.withdraw(context.me)
         if self._setting.sizes:
-            self._spared = baton, self._spare_bytes() - self._context.account.ledger.budget_bytes  # which may grow
+            spared = baton, self._spare_bytes() - self._context.account.ledger.budget_bytes  # which may grow
+            self._spared = spared if roster.lots else None  # a roll call alone is no measure of a visit's cost
         self._was_late = bool(self._visit and self._visit.is_late)
         self._was_awaited = not self._is_ready()
         if roster.caller != context.me:
