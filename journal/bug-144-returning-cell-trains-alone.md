@@ -19,8 +19,8 @@
 
 Sketched passes do not have this fault, since their last turn is one of all cells.
 
-**Cost.** A dark cell's visits are no longer made up. In the case above that leaves 90 passes for 113, and a score of 98.5 for the twin's 98.4. `Course` has two more fields, which a stored baton may lack.
+**Cost.** A dark cell's visits are no longer made up. In the case above the run now makes 90 passes and scores 98.5, where its calm twin makes 98 and scores 98.3. `Course` has two more fields, which a stored baton may lack.
 
-One older test demanded the bug: that a dark cell makes all of its visits later. It now demands that the others lose none, and that the dark cell's bytes stay unspent.
+One older test demanded the bug: that a dark cell makes all of its visits later. It now demands that the others lose none, and that the dark cell's bytes stay unspent. The expected failure `test_an_owner_in_the_last_visit_keeps_the_bytes_for_a_latecomer` began to pass, only because the last visit has moved. Its bug shows in about half of all timings, so it now tries eight.
 
 **Tests.** `tests/merge/test_ending_together.py` is a seeded property of the rule. `tests/simulator/test_stepping_alone.py` has the dark cell and the split.

@@ -1,10 +1,13 @@
 """Stories with greetings of one more byte, which changes who does what, and when. The README lists those that fail."""
 
+from functools import partial
+
 import pytest
 
 from skerry.cell import order_log
 from skerry.formats.orders import mark_of
 from tests.simulator import test_churn, test_holding, test_hubs, test_latecomers, test_stories
+from tests.simulator.telling import story
 from tests.simulator.test_holding import own_classes  # noqa: F401
 from tests.simulator.test_known_issues import known
 
@@ -29,8 +32,10 @@ def test_a_site_that_is_a_pass_behind_does_not_delay_the_others(monkeypatch):
 
 
 @known("the last visit's owner sends its state to a new standby and to the writer, and has kept the bytes for one")
-def test_an_owner_in_the_last_visit_keeps_the_bytes_for_a_latecomer():
-    test_latecomers.test_after_whole_passes_the_poorest_neighbour_alone_gives_a_latecomer_both_files(True)
+def test_an_owner_in_the_last_visit_keeps_the_bytes_for_a_latecomer(monkeypatch):
+    for seed in range(1, 9):  # about half of all timings show it
+        monkeypatch.setattr(test_latecomers, "story", partial(story, seed=seed))
+        test_latecomers.test_after_whole_passes_the_poorest_neighbour_alone_gives_a_latecomer_both_files(True)
 
 
 @known("it is 4.02 copies")
