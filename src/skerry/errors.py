@@ -24,6 +24,10 @@ class QuotingError(BadInput):
         return str(self.args[0])
 
 
+class WrongCopy(BadInput):
+    """A bundle's files do not fit each other or the site. A copy can mend that, so it never ends a node for good."""
+
+
 class RunFailed(Exception):
     """The input was fine, but the job could not be done. Exit status 1."""
 

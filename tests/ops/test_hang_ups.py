@@ -18,7 +18,7 @@ def test_status_in_a_loop_knocks_less_often_than_a_site_allows_and_still_asks_th
         asked.append(sites)
         return dict.fromkeys(others), {first: HUNG_UP} if 0 in sites else {}
 
-    monkeypatch.setattr(observer, "_inspect", inspect)
+    monkeypatch.setattr(observer, "inspect_sites", inspect)
     for step in range(3000):
         monkeypatch.setattr(observer.time, "time", lambda step=step: plan.start_unix_s + plan.duration_s * step / 1000)
         assert observer.inspect_fleet(bundle, STATUS) == (dict.fromkeys(others), {first: HUNG_UP})

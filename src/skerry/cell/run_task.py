@@ -39,6 +39,10 @@ class RunTask:
             self.changed.fire()
 
     def hear(self, version: TaskVersion | None) -> None:
-        if version and (not self.newest or version > self.newest):
-            self.newest = version
+        """One revision is one task, but an earlier release may have given it another digest. The site's own stands."""
+        newest = max(filter(None, (self.newest, version)), default=None)
+        if newest and self.own and newest.revision == self.own.revision and newest != self.own:
+            newest = TaskVersion(newest.revision + 1, self.own.digest)
+        if newest != self.newest:
+            self.newest = newest
             self.changed.fire()

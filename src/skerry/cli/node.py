@@ -8,7 +8,10 @@ from skerry.cli.options import bundle_argument, json_option
 from skerry.cli.output import print_json
 from skerry.daemon.snapshot import Snapshot, read_snapshot
 from skerry.daemon.supervisor import run_site
-from skerry.fleet.bundle import Bundle
+from skerry.daemon.task_watch import NewPlan
+from skerry.errors import BadInput, RunFailed, WrongCopy
+from skerry.fleet.bundle import SETTINGS_FILE, Bundle
+from skerry.net.tls.identity import Identity
 
 
 @click.command()
@@ -23,16 +26,35 @@ def command(context: click.Context, bundle_path: Path, as_json: bool) -> None:
     SIGTERM or Ctrl-C writes a checkpoint and stops it.
     The exit status is 3 if it holds the final model but was excluded from it, and 4 if every site was.
     """
-    bundle = Bundle.open(bundle_path)
-    if not as_json:
-        click.echo(f"Running {bundle.name}. Its history is in {bundle.events_path}.", err=True)
-    exit_status = run_site(bundle)
+    exit_status = None
+    while exit_status is None:
+        bundle = _opened(bundle_path)
+        if not as_json:
+            click.echo(f"Running {bundle.name}. Its history is in {bundle.events_path}.", err=True)
+        try:
+            exit_status = run_site(bundle)
+        except NewPlan:
+            continue
+        except WrongCopy as error:
+            raise RunFailed(str(error)) from error
     if (snapshot := read_snapshot(bundle.status_path)) is not None:
         if as_json:
             print_json(snapshot)
         else:
             click.echo(_conclusion(bundle, snapshot))
     context.exit(exit_status)
+
+
+def _opened(path: Path) -> Bundle:
+    """A copy may be under way. So files that do not fit give a status after which the unit starts the node again."""
+    try:
+        bundle = Bundle.open(path)
+        Identity.load(bundle.identity_dir)
+    except BadInput as error:
+        if not (path / SETTINGS_FILE).exists():
+            raise
+        raise RunFailed(str(error)) from error
+    return bundle
 
 
 def _conclusion(bundle: Bundle, snapshot: Snapshot) -> str:

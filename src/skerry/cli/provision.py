@@ -71,7 +71,7 @@ def warn_of_change(earlier: Record | None, plan: Plan) -> None:
         "sites have another plan, undo this edit before you copy a bundle or salvage the run."
         if earlier.may_have_begun
         else "The plan has changed, so every site needs its new bundle. "
-        "A site that has begun under the old plan takes it only if the run has a new name.",
+        "A node that waits for the start takes it up by itself. One that has begun takes it only under a new name.",
         err=True,
     )
 

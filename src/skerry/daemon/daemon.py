@@ -38,7 +38,7 @@ from skerry.daemon.site import NO_MODEL, Site
 from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
-from skerry.daemon.task_watch import TaskWatch
+from skerry.daemon.task_watch import TaskWatch, make_way_for_new_plan
 from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, NO_MODEL_STATUS, BadInput, exit_status, shareable
 from skerry.fleet.bundle import Bundle
@@ -189,6 +189,7 @@ class Daemon:
             tasks.spawn(chore)
         for chore in (self.trainer.awake_s.run(), self.trainer.keep_to_task(), self._task_watch.run()):
             tasks.spawn(chore)
+        tasks.spawn(make_way_for_new_plan(self.bundle, self._is_waiting))
         tasks.spawn(self.parent.obtain(self.site.caught_up))
         for disk in self._disks:
             tasks.spawn(disk.failure())
@@ -207,6 +208,10 @@ class Daemon:
             server.close()
             self.trainer.hang_up()
             self.snapshot(running=False)
+
+    def _is_waiting(self) -> bool:
+        """Until it has caught up, the site has only its own clock to go by."""
+        return not self.site.caught_up.is_set() or self.site.clock.elapsed_s() < 0
 
     async def _outlast(self, site: asyncio.Task[object], companion: asyncio.Task[object]) -> None:
         await asyncio.shield(site)

@@ -70,7 +70,11 @@ class Supervisor:
         """The result arrives as a change from them. That is all that a site without rows needs its task for."""
         await daemon.parent.is_here.wait()
         if not daemon.folder.joined.exists():
-            if (failure := await self.worker("initial", daemon.bundle)) and failure.cause == "task":
+            if (
+                (failure := await self.worker("initial", daemon.bundle))
+                and failure.cause == "task"
+                and not daemon.task.is_stale
+            ):
                 raise QuotingError(failure.detail, failure.problem)
             with suppress(OSError):  # from now on, the daemon derives them whenever they are missing
                 daemon.folder.joined.touch()
@@ -99,7 +103,7 @@ class Supervisor:
             began_s, had = time.monotonic(), (task.own_digest, task.digest)
             if failure := await self._train(daemon, most_timeouts):
                 most_timeouts *= 2 if failure is HUNG else 1  # it may only be slow
-                if failure.cause in fatal_causes and not daemon.folder.joined.exists():
+                if failure.cause in fatal_causes and not (daemon.folder.joined.exists() or task.is_stale):
                     raise QuotingError(failure.detail, failure.problem)
                 trainer.record_failure(failure.problem)
             if time.monotonic() - began_s > LONGEST_RETRY_S:

@@ -21,7 +21,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
-from skerry.errors import BadInput, RunFailed, raise_if_of_disk
+from skerry.errors import BadInput, RunFailed, WrongCopy, raise_if_of_disk
 from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
 from skerry.fleet.state_owner import (
     CHECKPOINTS_DIR,
@@ -134,6 +134,11 @@ class Settings(Struct, frozen=True, kw_only=True):
         content = msgspec.json.encode((self.task, self.task_files or {}, self.installed_task, *stated), order="sorted")
         return TaskVersion(self.revision or round(self.written_unix_s), blake3(content).hexdigest(6))
 
+    def changed_ns(self, folder: Path) -> list[int | None]:
+        """Differs once a copy has written their file, or any of the task's."""
+        paths = folder / SETTINGS_FILE, *(folder / TASK_DIR / name for name in self.task_files or ())
+        return [path.stat().st_ctime_ns if path.exists() else None for path in paths]
+
     def encode(self) -> bytes:
         as_read = msgspec.json.decode(msgspec.json.encode(self), type=Settings)  # 8 and 8.0 have other checksums
         fields = msgspec.json.decode(msgspec.json.encode(as_read))
@@ -209,7 +214,7 @@ class Bundle:
             and not self._has_checked_task
             and installed_digest(self.task) != self.settings.installed_task
         ):
-            raise BadInput(
+            raise WrongCopy(
                 f"the package of the task {self.task} is missing here, or is not the one that was provisioned. "
                 "Install the same version on every site and where you provision, and provision again if it has changed"
             )

@@ -16,7 +16,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, WrongCopy
 from skerry.formats.plan import FIRST_STAMPED_VERSION, Plan
 from skerry.storage.files import write_atomically
 
@@ -31,6 +31,7 @@ FINAL_FILE = "final.safetensors"
 SITE_MODEL_FILE = "site.safetensors"
 ROWS_FILE = "rows.json"  # in the state, and then beside the model for as long as that is kept
 RUN_FILES = STATE_DIR, FINAL_FILE, AVERAGE_FILE, SITE_MODEL_FILE, STATUS_FILE, EVENTS_FILE
+WAITING_PHASES = "catching_up", "waiting_for_start", "waiting_for_model"  # none of which shows that a run has begun
 _FILE = "occupant.json"
 
 
@@ -96,6 +97,17 @@ def check_owner(folder: Path, newcomer: StateOwner) -> StateOwner | None:
     return next((owner for owner in owners or () if not newcomer.is_same(owner)), None)
 
 
+def has_begun_in(folder: Path) -> bool:
+    """By what the site has stored, and not by a clock."""
+    has_model = any((folder / name).exists() for name in (AVERAGE_FILE, FINAL_FILE))
+    if has_model or any((folder / STATE_DIR / CHECKPOINTS_DIR).glob("*")):
+        return True
+    try:
+        return msgspec.json.decode((folder / STATUS_FILE).read_bytes())["site"]["phase"] not in WAITING_PHASES
+    except (OSError, ValueError, msgspec.DecodeError, LookupError, TypeError) as error:
+        return not isinstance(error, FileNotFoundError)
+
+
 def read_owners(folder: Path, site: str) -> Owners | None:
     """None if no node has run in it. A read error is raised, unless the other record is sound."""
     found: list[StateOwner] = []
@@ -140,9 +152,12 @@ def _check_succession(folder: Path, owners: Owners, newcomer: StateOwner, *, is_
         )
     for owner in owners:
         if owner.run == newcomer.run:
-            raise BadInput(
-                f'{folder} has begun the run "{owner.run}" under another plan. Undo the change to the fleet to go on '
-                "with it, or give the run a new name in fleet.toml to start afresh"
+            if owner.dates and not has_begun_in(folder):
+                continue  # it has only waited, under a draft
+            raise WrongCopy(
+                f'{folder} has begun the run "{owner.run}" under another plan. To go on with it, undo any edit, copy '
+                f"its {STATE_DIR}/plan.json to authority/sites-plan.json, and provision again. "
+                "Or give the run a new name in fleet.toml to start afresh"
             )
         if newcomer.dates and owner.dates and _is_older(newcomer, owner):
             is_under_way = is_kept and time.time() < newcomer.dates.deadline_unix_s

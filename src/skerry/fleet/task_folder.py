@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, WrongCopy
 from skerry.fleet.units import list_names
 from skerry.linux import process_age_s
 
@@ -81,7 +81,7 @@ def check_namesakes(listed: Mapping[str, str]) -> None:
                     "Use the one in the bundle's task/. To change it, edit it where you provision, and provision again"
                 )
             if 0 <= time.time() - path.stat().st_ctime < process_age_s() - START_ERROR_S:
-                raise BadInput(
+                raise WrongCopy(
                     f"{path} was replaced after this program began, which may have loaded the old one. "
                     "Start the program again"
                 )
@@ -113,7 +113,7 @@ def set_aside(strays: Iterable[Path], folder: Path, aside: Path) -> None:
 
 def keep_only(folder: Path, listed: Mapping[str, str], aside: Path) -> None:
     if altered := first_altered(folder, listed):
-        raise BadInput(
+        raise WrongCopy(
             f"{altered} is missing, or is not the file that was provisioned. Copy the bundle again. "
             "To change the task, edit it where you provision, and provision again"
         )
@@ -124,7 +124,7 @@ def keep_only(folder: Path, listed: Mapping[str, str], aside: Path) -> None:
     in_use = [stray for stray in strays if any(path.is_relative_to(stray.resolve()) for path in imported)]
     set_aside(strays, folder, aside)
     if in_use:
-        raise BadInput(
+        raise WrongCopy(
             f"this program has imported {in_use[0]}, which was not provisioned, and has now moved to {aside}. "
             "Start the program again"
         )

@@ -21,15 +21,15 @@ from skerry.formats.orders import Admit
 from skerry.formats.plan import PLAN_VERSION, Plan, SitePlan
 from skerry.ops.observer import observing
 from skerry.ops.pinning import pinned, requested_sites, roster_differences
-from skerry.ops.run_records import Record, earlier_records, last_record
+from skerry.ops.run_records import Inputs, Record, earlier_records, last_record
+from skerry.ops.sites_word import ASKED_SITES
 from skerry.planning.request import site_plan
 from skerry.planning.serving import as_associate
 
-ASKED_SITES = 8
 Sites = tuple[SitePlan, ...]
 
 
-def pinned_with_admissions(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes]) -> Record:
+def pinned_with_admissions(fleet: Fleet, observer: Path, inputs: Inputs) -> Record:
     """`observer` is where the observer's bundle is kept, which may know of more than a restored authority does."""
     plans = [each.plan for each in filter(None, [last_record(fleet)])]
     with suppress(BadInput):
@@ -38,10 +38,10 @@ def pinned_with_admissions(fleet: Fleet, observer: Path, task_files: Mapping[str
     is_live = plans and plans[0].start_unix_s <= time.time() and plans[0].version == PLAN_VERSION
     is_planned = listed in map(_planned_names, (*plans, *drafts)) and not any(plan.admitted for plan in plans)
     if is_planned or not is_live or not listed >= _planned_names(plans[0]):
-        return pinned(fleet, observer, task_files)
+        return pinned(fleet, observer, inputs)
     planned = _planned_names(plans[0])
     sites, associates = (tuple(s for s in each if s.name in planned) for each in (fleet.sites, fleet.associates))
-    record = pinned(dataclasses.replace(fleet, sites=sites, associates=associates), observer, task_files)
+    record = pinned(dataclasses.replace(fleet, sites=sites, associates=associates), observer, inputs)
     plan, model_bytes = record.plan, record.plan.layout.model_bytes
     before = max((each.admitted or () for each in plans if each == plan), key=len, default=())
     added = (s for s in fleet.everyone if s.name not in planned)

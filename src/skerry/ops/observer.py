@@ -43,7 +43,7 @@ def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
     hang_ups = HangUps(bundle, time.time())
     spared = {site.name: HUNG_UP for site in bundle.plan.sites if hang_ups.spares(site)}
     sites = [index for index, site in enumerate(bundle.plan.sites) if site.name not in spared]
-    snapshots, unreachable = _inspect(bundle, question, sites)
+    snapshots, unreachable = inspect_sites(bundle, question, sites)
     hang_ups.note(snapshots, [name for name, reason in unreachable.items() if reason == HUNG_UP])
     return snapshots, unreachable | spared
 
@@ -52,10 +52,10 @@ def inspect_associates(bundle: Bundle, members: Iterable[Snapshot]) -> dict[str,
     """Those that have not left with the result."""
     delivered = {name for each in members for name in each.site.delivered}
     asked = [index for index, site in enumerate(bundle.plan.everyone) if site.role and site.name not in delivered]
-    return _inspect(bundle, STATUS, asked)[0] if asked else {}
+    return inspect_sites(bundle, STATUS, asked)[0] if asked else {}
 
 
-def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
+def inspect_sites(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
     """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
     count = min(math.ceil(len(sites) / SITES_A_SHARE), len(os.sched_getaffinity(0)))
     shares = [sites[first::count] for first in range(count)]

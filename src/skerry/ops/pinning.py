@@ -1,26 +1,27 @@
-"""Which plan a fleet file stands for. A run keeps its plan while the file asks for the same.
+"""Which plan a fleet file stands for. Before the start, that is the plan that a first `provision` would make.
 
-That holds even if today's planner would choose another, and whatever rows can be read here today: the model counts as
-the same if a site would take it for the planned one.
+A run that has begun keeps its plan while the files ask for the same, even if today's planner would choose another, and
+whatever rows can be read here today.
 """
 
 import dataclasses
 import logging
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from importlib.metadata import version
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import PLAN_FILE, Bundle
+from skerry.fleet.bundle import PLAN_FILE
 from skerry.fleet.cells import deal
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_time, list_names
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import PLAN_VERSION, Plan, SitePlan
-from skerry.ops.run_records import Record, earlier_records, last_record
+from skerry.ops.run_records import Inputs, Record, earlier_records, last_record
+from skerry.ops.sites_word import copied_plan, has_begun
 from skerry.planning.planner import make_plan, plan_for
 from skerry.planning.request import PlanRequest, request_of
 
@@ -68,61 +69,78 @@ _SITE_KEYS = {
 }
 
 
-def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None = None) -> Record:
+def pinned(fleet: Fleet, observer: Path, inputs: Inputs | None = None) -> Record:
     """Refuses a new plan for a run that may have begun. `observer` is where the observer's bundle is kept."""
     from skerry.tasks.model import describe_run  # imports torch
     from skerry.validation.checks import check_fleets_cuts
 
-    last, found = last_record(fleet), _found_in(observer, fleet)
+    last, found, copied = last_record(fleet), _found_in(observer, fleet), copied_plan(fleet)
     known = [*filter(None, [last]), *earlier_records(fleet, fleet.run.name)]
     is_unknown = found and found.plan.digest not in {each.plan.digest for each in known}
     if found and (not last or (is_unknown and found.may_have_begun)):
         known.insert(0, found)  # the authority is from a backup, so whatever it has planned since is not the sites'
-    differences = []
-    for record in known:
-        edited, doubted = _unlike_plan(record, observer) if record is found else ([], [])
-        edited += settings_differences(fleet, record)
-        differences.append(list(dict.fromkeys(edited or _model_differences(fleet, record.plan))))
-        is_edited = record.inputs and record.inputs.task_files != task_files
-        if not differences[-1] and is_edited and not record.may_have_begun:  # the edit may let a trace see more
-            traced, planned = describe_run(fleet)[0], record.plan.layout
-            differences[-1] = ["the model's structure"] * (traced.structure not in (None, planned.structure))
-            if traced.form and planned.form and traced.form.predicts not in ("open", planned.form.predicts):
-                differences[-1].append("what the task predicts")
-            if traced.form and traced.form.may_miss != record.plan.may_miss:
-                differences[-1].append("may_miss")
-        if not differences[-1]:
-            grown, scalings = record.plan.layout.inheritance, record.plan.layout.scalings
-            if is_edited and (grown.added or grown.outputs) and not any(each.is_measured for each in scalings):
-                with suppress(BadInput):  # what would refuse a new plan must not stop a mend
-                    doubted += ["the scales of its new columns"] * (describe_run(fleet)[0].scalings != scalings)
-            if record is found:
-                log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)
-                if record.delay_s is not None:
-                    log.warning(
-                        "That plan starts at %s, whatever run.start says.", format_time(record.plan.start_unix_s)
-                    )
-            if doubted:
-                log.warning("A new plan would differ in %s. To get one, give the run a new name.", ", ".join(doubted))
-            return record
+    differences, draft = list[str](), known[0] if known else None
+    compare = partial(_differences, fleet, found=found, inputs=inputs)
+    for record in sorted(known, key=lambda each: each.plan != copied):
+        if record.may_have_begun or known[0].may_have_begun or record.plan == copied:
+            edited, doubted = compare(record)
+            if not edited:
+                return _kept(record, doubted, observer if record is found else None)
+            differences = edited if record is known[0] else differences
+        elif not any(settings_differences(fleet, record)):
+            draft = record
+            break
     if known and known[0].may_have_begun:
-        raise BadInput(
-            f'{fleet.path}: the run "{fleet.run.name}" began at {format_time(known[0].plan.start_unix_s)}, so its plan '
-            f"cannot change, but this differs from it: {list_names(differences[0])}. Nothing was written. "
-            "Undo that to go on with the run, or give it a new name to start afresh"
-        )
-    if known and (delay_s := fleet.run.start.delay_s) is not None and delay_s == known[0].delay_s:
-        start = dataclasses.replace(fleet.run.start, unix_s=known[0].plan.start_unix_s)
+        raise _refusal(fleet, known[0].plan, differences)
+    if draft and (delay_s := fleet.run.start.delay_s) is not None and delay_s == draft.delay_s:
+        start = dataclasses.replace(fleet.run.start, unix_s=draft.plan.start_unix_s)
         fleet = dataclasses.replace(fleet, run=fleet.run.model_copy(update={"start": start}))
     plan = make_plan(fleet, *describe_run(fleet))
     check_fleets_cuts(fleet)
-    if found and not last:
-        log.warning(
-            "The plan in %s has changed in %s, so every site needs its new bundle.",
-            observer,
-            list_names(differences[0]),
-        )
+    # The clock here may be behind. An edit of the settings could be undone, but a new release or other rows cannot.
+    is_replanned = known and plan != known[0].plan and not any(settings_differences(fleet, known[0]))
+    if is_replanned and has_begun(known[0].plan, observer):
+        edited, doubted = compare(known[0])
+        if edited:
+            raise _refusal(fleet, known[0].plan, edited)
+        return _kept(known[0], doubted, None)
+    if found and not last and plan != found.plan:
+        log.warning("The plan in %s has changed, so every site needs its new bundle.", observer)
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
+
+
+def _differences(
+    fleet: Fleet, record: Record, found: Record | None, inputs: Inputs | None
+) -> tuple[list[str], list[str]]:
+    """What the files ask for that a run under this plan cannot take, and what it only goes without."""
+    from skerry.ops.model_changes import model_differences, scale_differences  # imports torch
+
+    edited, doubted = _unlike_plan(record) if record is found else ([], [])
+    edited += settings_differences(fleet, record)
+    is_edited = not (record.inputs and inputs and record.inputs.has_task_of(inputs))
+    edited = edited or [*model_differences(fleet, record.plan, is_edited=is_edited)]
+    if is_edited and not edited:
+        edited, scales = scale_differences(fleet, record.plan)
+        doubted += scales
+    return list(dict.fromkeys(edited)), doubted
+
+
+def _kept(record: Record, doubted: list[str], found_in: Path | None) -> Record:
+    if found_in:
+        log.warning("The authority had no record of this run, so it keeps the plan in %s.", found_in)
+        if record.delay_s is not None:
+            log.warning("That plan starts at %s, whatever run.start says.", format_time(record.plan.start_unix_s))
+    if doubted:
+        log.warning("A new plan would differ in %s. To get one, give the run a new name.", ", ".join(doubted))
+    return record
+
+
+def _refusal(fleet: Fleet, plan: Plan, differences: list[str]) -> BadInput:
+    return BadInput(
+        f'{fleet.path}: the run "{plan.name}" began at {format_time(plan.start_unix_s)}, so its plan cannot change, '
+        f"but this differs from it: {list_names(differences)}. Nothing was written. "
+        "Undo that to go on with the run, or give it a new name to start afresh"
+    )
 
 
 def requested_sites(sites: Iterable[SitePlan]) -> tuple[SitePlan, ...]:
@@ -154,19 +172,18 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
     return None
 
 
-def _unlike_plan(found: Record, observer: Path) -> tuple[list[str], list[str]]:
+def _unlike_plan(found: Record) -> tuple[list[str], list[str]]:
     """The keys in which the fleet file asks for another plan, and those in which another planner may be the cause."""
     asked, shown, in_effect = found.request, _shown(found.plan), _in_effect(found.plan)
-    anew, may_replan = dict[str, object](), False
+    anew = dict[str, object]()
     with suppress(BadInput):
         anew = _shown(plan_for(asked))
-        may_replan = Bundle.open(observer).settings.skerry_version == version("skerry") and not found.may_have_begun
     defaults = {field.name: field.default for field in dataclasses.fields(asked)}
     odd = [name for name in shown if getattr(asked, name) not in (shown[name], in_effect.get(name, shown[name]))]
     odd = [name for name in odd if not anew or anew[name] != shown[name]]
     stated = [_KEYS[name] for name in odd if name not in _ROUGHLY_SHOWN and getattr(asked, name) != defaults[name]]
     chosen = [_KEYS[name] for name in odd if anew]
-    return (stated or chosen, []) if stated or may_replan else ([], chosen)
+    return (stated, []) if stated else ([], chosen)
 
 
 def _shown(plan: Plan) -> dict[str, object]:
@@ -238,24 +255,3 @@ def _in_effect(plan: Plan) -> dict[str, object]:
         settings |= {"standardize": bool(plan.layout.scalings)}
         settings |= {} if plan.merge.stays_until_told else {"linger_s": plan.merge.linger_s}
     return settings
-
-
-def _model_differences(fleet: Fleet, plan: Plan) -> Iterator[str]:
-    from skerry.tasks.conversion import convert
-    from skerry.tasks.loading import fleets_task
-    from skerry.tasks.model import initial_state, layout_of, load_state, parent_of, unconverted_model
-    from skerry.tasks.tracing.probe import difference
-    from skerry.tensors.state import state_digest
-
-    task, layout, init_from = fleets_task(fleet), plan.layout, fleet.training.init_from
-    model = unconverted_model(task, plan.seed)
-    if layout_of(model).plain != layout.plain:
-        yield f"the tensors of the model in {task.name}"
-    elif ((parent := parent_of(model, init_from)) and parent.name) != plan.parent:
-        yield "training.init_from"
-    elif state_digest(layout, state := initial_state(model, layout, init_from)) != plan.initial_digest:
-        yield "training.init_from" if parent else f"the initial weights of the model in {task.name}"
-    elif layout.probe:
-        load_state(convert(model, layout), state)
-        if difference(model, task.traced_loss, layout.probe):
-            yield f"what the model or the loss in {task.name} computes"

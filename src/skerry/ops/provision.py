@@ -59,6 +59,7 @@ from skerry.ops.run_records import (
     open_authority,
     record_run,
 )
+from skerry.ops.sites_word import SITES_PLAN_FILE
 from skerry.ops.task_files import collect_task_files, task_folder
 from skerry.ops.task_modules import TaskModules
 from skerry.storage.files import write_atomically
@@ -68,7 +69,6 @@ log = logging.getLogger(__name__)
 
 UNIT_FILE = "skerry.service"
 ALERTS_FILE = "alerts.yml"
-SITES_PLAN_FILE = "sites-plan.json"
 MOST_ASKED_SITES = 64
 MOST_COPIED_BYTES = 16_000_000  # of all copies of the plan; a larger fleet's bundles share the lists of its sites
 
@@ -99,7 +99,8 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
         inputs = as_salvage(_with_task(fleet, modules, None), fleet, stuck.plan, last.plan.sites)
         return dataclasses.replace(last, inputs=inputs)
-    record = pinned_with_admissions(fleet, observer_folder(out), _with_task(fleet, modules, None).task_files)
+    today = _with_task(fleet, modules, last.inputs if last else None)
+    record = pinned_with_admissions(fleet, observer_folder(out), today)
     columns = columns_for_bundles(fleet) if record.plan.version > 1 else None
     if columns == [] and record.inputs and record.inputs.columns:
         log.warning("The bundles keep the columns that this run was provisioned with.")

@@ -7,6 +7,7 @@ to `plans/NAME/DIGEST.json`.
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 import msgspec
 from msgspec import Raw, Struct
@@ -41,6 +42,10 @@ class Inputs(Struct, frozen=True):
     revision: int = 0  # these two are as in a bundle's `Settings`
     installed_task: str = ""
     loaded: list[str] = []  # those of `task_files` that the task has loaded without an import statement
+
+    def has_task_of(self, today: Self) -> bool:
+        is_same = (self.installed_task, self.target_range) == (today.installed_task, today.target_range)
+        return is_same and self.task_files == today.task_files
 
 
 @dataclass(frozen=True)

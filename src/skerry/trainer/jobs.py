@@ -15,7 +15,7 @@ from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.devices import FAILED_ASSERTION
 from skerry.data.usable import RowsGone, RowWatch, usable_rows
-from skerry.errors import BadInput, QuotingError, RunFailed, is_disk_full, shareable
+from skerry.errors import BadInput, QuotingError, RunFailed, WrongCopy, is_disk_full, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
 from skerry.learning.recipe import Recipe
@@ -46,8 +46,10 @@ class UnreadableData(QuotingError):
 
 
 def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | None:
+    changed_ns = None
     try:
-        if bundle.holds_earlier_run:  # its files must not be written over those of the run that the daemon is in
+        changed_ns = bundle.settings.changed_ns(bundle.path)
+        if _is_foreign(bundle):  # its files must not be written over those of the run that the daemon is in
             raise RunFailed("another run's bundle has been copied in. Restart the node, or copy this run's again")
         if job == "initial":
             build_model(bundle, site_task(bundle))
@@ -59,8 +61,18 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | Non
     except Stopped:
         pass
     except (Exception, SystemExit) as error:
-        return _failure(error)
+        failure = _failure(error)
+        with suppress(OSError):
+            if not isinstance(error, WrongCopy) and changed_ns == bundle.settings.changed_ns(bundle.path):
+                return failure
+        return Failure(failure.problem)  # the fault may be the copy's, and not the task's
     return None
+
+
+def _is_foreign(bundle: Bundle) -> bool:
+    with suppress(BadInput):
+        return bundle.holds_earlier_run
+    return True
 
 
 def train(bundle: Bundle, device: str) -> None:
