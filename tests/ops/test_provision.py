@@ -285,3 +285,12 @@ def test_the_bundles_of_a_large_fleet_share_the_files_that_list_all_sites(projec
     assert bytes_a_site(500) < 12_000
     copy = Bundle.open(shutil.copytree(project.site("site-7"), project.folder / "copy"))
     assert (len(copy.plan.sites), copy.addresses[499]) == (500, ("192.0.2.1", 1499))
+
+
+def test_a_salvage_keeps_the_stuck_runs_range_of_targets(project, caplog):
+    project.provision()
+    stuck = project.bundle("north").task_digest
+    project.add("training", "target_range = [0, 1]")
+    skerry("salvage", project.fleet, "--out", project.out, "--start", "in 1 h")
+    assert project.bundle("north").settings.target_range is None and project.bundle("north").task_digest == stuck
+    assert "ignores the change to training.target_range" in caplog.text

@@ -145,7 +145,6 @@ def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePl
     names = {site.name for site in sites}
     gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
     data = {site.name: site.data for site in fleet.everyone} | inputs.data
-    inputs = msgspec.structs.replace(inputs, target_range=fleet.training.target_range)
     return msgspec.structs.replace(inputs, data=data, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
 
 

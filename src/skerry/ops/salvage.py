@@ -52,7 +52,9 @@ def plan_salvage(
     if name in (stuck.plan.name, fleet.run.name):
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
     sites, associates = _sites(fleet, stuck, without)
-    if edited := [key for key in dict.fromkeys(settings_differences(fleet, stuck)) if key.startswith(_KEPT_TABLES)]:
+    edited = [key for key in dict.fromkeys(settings_differences(fleet, stuck)) if key.startswith(_KEPT_TABLES)]
+    edited += ["training.target_range"] * (fleet.training.target_range != stuck.inputs.target_range)
+    if edited:
         log.warning("A salvage keeps the stuck run's settings, so it ignores the change to %s.", ", ".join(edited))
     rosters = _with_budgets(stuck.plan, sites, budget)
     inputs, last = as_salvage(stuck.inputs, fleet, stuck.plan, sites), last_record(fleet, name)
