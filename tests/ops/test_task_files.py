@@ -1,6 +1,8 @@
 """A site runs the task's files as they were provisioned, though bundles are copied over each other."""
 
 import json
+import os
+import py_compile
 import shutil
 import subprocess
 import sys
@@ -203,3 +205,19 @@ def test_a_syntax_error_gets_one_line(project, name):
         file.write("def oops(:\n")
     (line,) = project.provision(status=2).splitlines()
     assert f"{name}, line" in line and not project.out.exists()
+
+
+def test_a_site_runs_no_bytecode_of_an_earlier_module_of_the_same_size_and_time(project):
+    (task := project.folder / "task.py").write_text(f"{task.read_text()}\nimport labels\n")
+    module = project.site("north") / "task/labels.py"
+    for month in ("june", "july"):
+        (project.folder / "labels.py").write_text(f"MONTH = {month!r}\n")
+        project.provision()
+        del sys.modules["labels"]
+        os.utime(module, (0, 0))
+        if month == "june":
+            py_compile.compile(module, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    command = [sys.executable, "-c", JOIN, project.site("north")]
+    first, second = (subprocess.run(command, capture_output=True, text=True) for _ in "12")
+    assert "the bytecode of an earlier" in first.stderr and not first.stdout
+    assert second.stdout == "july\n"

@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
 
 import msgspec
@@ -87,6 +88,19 @@ def check_namesakes(listed: Mapping[str, str]) -> None:
                 )
 
 
+def drop_stale_bytecode(files: Iterable[Path]) -> list[Path]:
+    """Returns the sources that had some. Python trusts bytecode if the size and the time fit, as after many a copy."""
+    stale = []
+    for source in (file for file in files if file.suffix == ".py"):
+        if (cached := Path(importlib.util.cache_from_source(str(source)))).exists():
+            loader = SourceFileLoader(source.stem, str(source))
+            with suppress(SyntaxError, ValueError, EOFError):  # importing it will say so
+                if loader.get_code(source.stem) != loader.source_to_code(source.read_bytes(), source):
+                    cached.unlink(missing_ok=True)
+                    stale.append(source)
+    return stale
+
+
 def unlisted(folder: Path, listed: Iterable[str]) -> Iterator[Path]:
     """The files that are not listed, and the outermost folders in which none is."""
     wanted = {folder / part for name in listed for part in (Path(name), *Path(name).parents)}
@@ -117,12 +131,15 @@ def keep_only(folder: Path, listed: Mapping[str, str], aside: Path) -> None:
             f"{altered} is missing, or is not the file that was provisioned. Copy the bundle again. "
             "To change the task, edit it where you provision, and provision again"
         )
-    if not (strays := list(unlisted(folder, listed))):
+    strays, stale = list(unlisted(folder, listed)), drop_stale_bytecode(folder / name for name in listed)
+    if not (strays or stale):
         return
     names = (getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values()))
     imported = [Path(name).resolve() for name in names if isinstance(name, str)]
     in_use = [stray for stray in strays if any(path.is_relative_to(stray.resolve()) for path in imported)]
     set_aside(strays, folder, aside)
+    if used := [source for source in stale if source.resolve() in imported]:
+        raise WrongCopy(f"this program has run the bytecode of an earlier {used[0]}. Start the program again")
     if in_use:
         raise WrongCopy(
             f"this program has imported {in_use[0]}, which was not provisioned, and has now moved to {aside}. "

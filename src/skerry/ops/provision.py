@@ -31,7 +31,7 @@ from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner, read_owners
-from skerry.fleet.task_folder import content_digest, installed_digest
+from skerry.fleet.task_folder import content_digest, drop_stale_bytecode, installed_digest
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
@@ -95,6 +95,8 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     from skerry.tasks.loading import load_task
 
     modules = TaskModules(Path(fleet.run.task))
+    if fleet.run.task.endswith(".py"):
+        drop_stale_bytecode(modules.imported(()))
     load_task(fleet.run.task, check_names=False)
     if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
         inputs = as_salvage(_with_task(fleet, modules, None), fleet, stuck.plan, last.plan.sites)
