@@ -4,6 +4,7 @@ import os
 import shutil
 
 import ml_dtypes
+import msgspec
 import numpy as np
 import pytest
 import safetensors
@@ -13,6 +14,7 @@ from safetensors import SafetensorError
 from skerry.daemon import checkpoints as module
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.errors import BadInput
+from skerry.formats.manifest import FULL_TRAINING, Record, is_outtrained
 from skerry.storage import patience
 
 
@@ -162,3 +164,15 @@ def test_a_newer_format_is_refused(checkpoints):
     checkpoints.write(Checkpoint(replace(newer.label, version=99), newer.weights, newer.rest))
     with pytest.raises(BadInput, match="newer skerry"):
         checkpoints.last()
+
+
+@pytest.mark.parametrize(("recorded", "training"), [({"age": 0.06, "progress": 0.5}, 6), ({"progress": 0.5}, 50)])
+def test_a_checkpoint_of_an_earlier_release_does_not_count_as_fully_trained(tmp_path, recorded, training):
+    label = {"steps": 128, "weight": 7, "typical_weight": 5.0, "behind": False, "version": 1, **recorded}
+    Checkpoints(tmp_path).write(Checkpoint(label, checkpoint(1).weights, {}))
+    assert Checkpoints(tmp_path).last().label.training == training
+
+
+def test_a_contribution_of_an_earlier_release_neither_outranks_another_nor_gives_way():
+    unknown = msgspec.msgpack.decode(msgspec.msgpack.encode([0, 3, b"digest", 100, 128]), type=Record).training
+    assert not is_outtrained(0, unknown) and not is_outtrained(unknown, FULL_TRAINING)

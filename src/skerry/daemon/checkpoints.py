@@ -183,7 +183,7 @@ class Checkpoints:
             weights, rest = read_part("weights"), {} if weights_only else read_part("rest")
         if (version := msgspec.json.decode(metadata["label"], type=Versioned).version) > CHECKPOINT_VERSION:
             raise BadInput(f"{path}: written by a newer skerry, in format {version}. Upgrade skerry on this machine.")
-        return Checkpoint(msgspec.json.decode(metadata["label"], type=Label), weights, rest)
+        return Checkpoint(_label_of(metadata["label"]), weights, rest)
 
     @contextmanager
     def _opened(self, path: Path) -> Iterator[Any]:
@@ -194,6 +194,15 @@ class Checkpoints:
                 yield file
         except SafetensorError as error:
             raise Damaged(error) from error
+
+
+def _label_of(text: str) -> Label:
+    """Up to 0.13.0 a label had no `training`. It gets what its release knew: the weights' age, or else the clock."""
+    label = msgspec.json.decode(text, type=Label)
+    if "training" in msgspec.json.decode(text):
+        return label
+    share = label.progress if label.age is None else label.age
+    return msgspec.structs.replace(label, training=round(FULL_TRAINING * min(1, share)))
 
 
 def _delete(paths: list[Path]) -> None:

@@ -24,6 +24,7 @@ MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
 SEAL_SLOT = -9  # beside its members' slots, each cell remembers its votes on the seal
 FULL_TRAINING = 100  # percent of the planned training
+UNKNOWN_TRAINING = -1  # in a record from up to 0.13.0. It is neither more nor less than any other
 LEAST_LEAD = 5  # percent of it. Sites that started a little apart differ by less
 
 
@@ -69,7 +70,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     task: TaskVersion | None = None  # the run's, as far as the site knew
     earlier_steps: int = 0  # those of its steps that were on another version
     flaw: Flaw = Flaw.NONE
-    training: int = FULL_TRAINING  # that has gone into the weights, here or at the peers that they were mixed with
+    training: int = UNKNOWN_TRAINING  # that has gone into the weights, here or at the peers that they were mixed with
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -214,7 +215,7 @@ def contribution_digest(pieces: Iterable[bytes]) -> bytes:
 
 def is_outtrained(training: int, other: int) -> bool:
     """Whether a model has had so much less training than another that it would drag their average down."""
-    return other > 1.5 * training + LEAST_LEAD
+    return training != UNKNOWN_TRAINING and other > 1.5 * training + LEAST_LEAD
 
 
 def total_weight(decisions: Iterable[Decision]) -> int:
@@ -265,7 +266,7 @@ def average_manifest(
                 r.unmoved,
                 r.steps if r.task and r.task.digest != task else r.earlier_steps,
                 r.flaw.name.lower() if r.flaw else "",
-                r.training,
+                FULL_TRAINING if r.training == UNKNOWN_TRAINING else r.training,  # as in files already written
             )
             for r in records
         ),
