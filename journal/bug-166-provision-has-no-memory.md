@@ -16,6 +16,7 @@ Until the start, `provision` makes the plan anew, and the list is gone. Only the
 
 After the start, an edit of anything that the plan has copied from the task is refused: names, `retired`, `may_miss`, `weights` and the kind of targets. A task that is as it was provisioned is not asked again, so runs of earlier releases go on.
 Scales cannot be compared exactly, since today's rows may be others, and `target_range` is a documented mend. So only targets whose spread has shrunk eightfold are refused, which is the factor at which a parent's scale counts as stale. Other such changes get a warning.
+A later tester found that a restored authority took an edit of `offline` after the start, and then refused its undoing. It now takes that setting from the plan that it finds. A plan does not record `outage`, so there an edit gets a warning if it would change the plan.
 
 ## Who says that a run has begun
 

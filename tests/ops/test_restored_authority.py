@@ -52,6 +52,7 @@ def test_a_retired_observer_is_told_so_by_each_command(project, tmp_path):
         ("training", "least_rows = 1500"),
         ("training", "personalise = true"),
         ("training", 'withhold = "rows"'),
+        ("link", 'offline = "15%"'),
         ("merge", "align = false"),
         ("merge", 'precision = "3 bits"'),
     ],

@@ -33,6 +33,8 @@ _KEYS = {
     "duration_s": "run.duration",
     "round_trip_s": "link.round_trip",
     "packet_overhead_bytes": "link.packet_overhead",
+    "offline": "link.offline",
+    "outage_s": "link.outage",
     "congestion": "link.congestion",
     "billing": "link.billing",
     "relays": "overlay.relays",
@@ -59,7 +61,7 @@ _KEYS = {
 }
 _COMPARED_APART = {"name", "sites", "associates", "layout", "initial_digest", "parent"}
 _PLANNERS_OWN = {"split", "most_passes", "trained_core_values"}
-_ROUGHLY_SHOWN = {"relays", "gossip_bytes", "align_s"}
+_ROUGHLY_SHOWN = {"relays", "gossip_bytes", "align_s", "outage_s"}
 _SITE_KEYS = {
     "role": "role",
     "region": "region",
@@ -155,6 +157,7 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
     """Settings that are not named here are copied from the fleet file, so `_unlike_plan` must compare them."""
     with suppress(BadInput):
         if (plan := read_plan(observer / PLAN_FILE)).name == fleet.run.name:
+            shows_offline = plan.layout.form and plan.layout.form.keeps_rows  # both are from 0.14.0 on
             request = dataclasses.replace(
                 _request(fleet, plan),
                 sites=requested_sites(plan.sites),
@@ -164,6 +167,7 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
                 duration_s=plan.duration_s,
                 round_trip_s=plan.link.round_trip_s,
                 packet_overhead_bytes=plan.link.packet_overhead_bytes,
+                offline=(plan.link.offline or 0.0) if shows_offline else fleet.link.offline,
                 billing=plan.link.billing,
                 steps=plan.training.steps,
                 batch_size=plan.training.batch_size,
@@ -210,6 +214,7 @@ def _shown(plan: Plan) -> dict[str, object]:
         "relays": plan.link.overlay_bytes,
         "gossip_bytes": plan.gossip.rounds * plan.gossip.round_bytes,
         "align_s": plan.align and plan.align.duration_s,
+        "outage_s": plan.align and plan.align.visits and plan.align.visits.absence_s,
     }
 
 
