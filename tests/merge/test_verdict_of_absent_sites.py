@@ -57,16 +57,26 @@ def test_an_absent_site_is_reported_where_only_a_loss_judges():
 
 @pytest.mark.parametrize("chosen", [None, BALANCED])
 @pytest.mark.parametrize("average", [0.25, 0.89], ids=["the first month", "a later month"])
-def test_600_sites_in_bad_weather_ship_their_passes_and_have_nothing_to_report(chosen, average):
-    """30 are dead, 90 are offline since the last passes, and 30 were left out of those for wrong data."""
+@pytest.mark.parametrize(("barred", "unheard"), [(28, None), (30, Unheard(0.1015))])
+def test_600_sites_in_bad_weather_ship_their_passes_and_report_only_beyond_a_tenth(chosen, average, barred, unheard):
+    """30 are dead, about 90 are offline since the last passes, and the rest were left out of those for wrong data."""
     mixes = np.random.default_rng(0).dirichlet([0.1] * 16, 600)
     sites = [
-        Standing(ROWS, site >= 150, site >= 60, encode_shares(mix), is_barred=30 <= site < 60)
+        Standing(ROWS, site >= 150, site >= 30 + barred, encode_shares(mix), is_barred=30 <= site < 30 + barred)
         for site, mix in enumerate(mixes)
     ]
     sites[0] = sites[0]._replace(weight=2 * ROWS)
     found = verdict(recalls(32 * mixes[150:].sum(0), average, 0.91, 450), chosen, sites)
-    assert (found.ships, found.unheard) == (True, None)
+    assert (found.ships, found.unheard) == (True, unheard)
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+@pytest.mark.parametrize(("may_miss", "unheard"), [(0.1, Unheard(0.25)), (0.25, None)])
+def test_a_barred_site_is_unheard_but_never_makes_the_average_ship(has_finished, may_miss, unheard):
+    sites = fleet(3, 1, EVEN, EVEN)
+    sites[-1] = sites[-1]._replace(has_finished=has_finished, is_barred=True)
+    found = verdict(recalls([500] * 8, 0.865, 0.937, 3), None, sites, may_miss)
+    assert (found.ships, found.is_open, found.unheard) == (True, False, unheard)
 
 
 @pytest.mark.parametrize(("its_mix", "ships"), [([0.99, 0.01], True), ([0.5, 0.5], False)])

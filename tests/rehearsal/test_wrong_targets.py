@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from skerry.verify.verify import verify
 from tests.rehearsal.rehearsals import Rehearsal, failed
 
 TASK = """
@@ -50,6 +51,7 @@ def test_the_sound_sites_get_their_model_and_the_flipped_one_is_named(tmp_path, 
     fleet = {"sites": sites, "run": {"task": str(path)}, "merge": {"turns": turns, "cell_size": 4}}
     run = Rehearsal(tmp_path, (), options, steady="all_whole_passes", **fleet)
     assert run.process.returncode == 0 and not failed(run.out), run.process.stderr
+    assert [each.name for each in verify(run.out).use if each.status == "failed"] == ["heard"]  # it is over a tenth
     assert run.summary["score"]["r2"] > 97
     card = run.summary["scorecard"]
     assert [each["site"] for each in card["suspects"]] == ["site-2"] == [card["sites"][0]["name"]]

@@ -84,7 +84,7 @@ Decision = Record | Exclusion
 
 
 class Unheard(Struct, frozen=True, omit_defaults=True):
-    """The sites that neither took part in the last passes nor scored their result."""
+    """The sites that neither took part in the last passes nor scored their result, and those that were barred."""
 
     share: float  # of the weight
     classes: tuple[int, ...] = ()  # the first few that only they have

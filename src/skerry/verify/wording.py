@@ -119,8 +119,9 @@ def describe_unheard(unheard: Unheard, form: Form) -> str:
     if unheard.share > form.may_miss:
         why = f"The task's contract has may_miss={form.may_miss:g}" + f". {why}" * bool(names)
     return (
-        f"sites with {unheard.share:.0%} of the weight missed the last passes and did not score the result, so nobody "
-        f"knows how well the model serves them. {why}. Score the model on their rows before you use it"
+        f"sites with {unheard.share:.0%} of the weight missed the last passes and did not score the result, or were "
+        f"left out as suspects, so nobody knows how well the model serves them. {why}. "
+        "Score the model on their rows before you use it"
     )
 
 

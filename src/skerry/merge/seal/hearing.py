@@ -46,11 +46,11 @@ class Hearing:
         self.weight, self.declined = (
             sum(weights[site] for site in each if site < sites) for each in (scorers, decliners)
         )
-        stakes = self._stakes(records)
-        silent, answered = stakes.keys() - scorers, (scorers | decliners) - unread
+        stakes, barred = self._stakes(records), {*assessment.barred}
+        silent, answered = stakes.keys() - scorers - barred, ((scorers | decliners) - unread) | barred
         awaited = sorted(site for site in stakes if site < sites and site not in answered)
         with_gaps = unread | {each.site for each in self.sums.gaps if each.lack not in ("finite", "months")}
-        turnout = Turnout(silent, silent.difference(finishers), awaited, with_gaps)
+        turnout = Turnout(silent, silent.difference(finishers), awaited, with_gaps, barred)
         self.missing, self.verdict = awaited, Verdict(False, UNSCORED, is_open=True, is_unjudged=True)
         self.on_parent = ParentsVerdict()  # which meets the candidate if that has won, and else the average
         if 2 * self.weight > sum(weights):
@@ -67,13 +67,9 @@ class Hearing:
         return self.sums.without_candidate().with_parent_final()
 
     def _stakes(self, records: Mapping[int, Record]) -> dict[int, Stake]:
-        """A site outside the average counts as far as gossip or the parent has put its knowledge there.
-
-        One that the passes have left out for wrong data does not count.
-        """
+        """A site outside the average counts as far as gossip or the parent has put its knowledge there."""
         stakes = {site: Stake(each.weight, each.weight, each.classes) for site, each in records.items()}
         for site, weight in self._traces.weights().items():
             met = self._traces.sites[site].met
             stakes.setdefault(site, Stake(weight, met.rows, met.classes) if met else Stake(weight, 0))
-        barred = {*self.assessment.barred}
-        return {site: each for site, each in stakes.items() if (each.weight or each.rows) and site not in barred}
+        return {site: each for site, each in stakes.items() if each.weight or each.rows}

@@ -6,7 +6,8 @@ It asks two things. `docs/seal.md` says the same for users, and `journal/one-ver
 
 **Has too much gone unheard?** Passes unlearn what only an absent site knows, and no sum of the others can show it. The
 task's contract allows a share of the weight to go unheard, and no whole class. Beyond that the gain has to cover the
-loss of those rows, and `verify` fails whichever model ships.
+loss of those rows, and `verify` fails whichever model ships. Sites that the passes left out for wrong data are weighed
+with those, since they may be sound. But the average has learned their rows, so they are no reason to ship that.
 
 The winner then meets the parent, if there is one, in the same ranking. Any site that has not scored may have taught it
 something, so the parent is kept only if those sites could not turn the ranking.
@@ -51,6 +52,7 @@ class Turnout(NamedTuple):
     unheard: Collection[int] = ()  # and were not in the last passes either, so those may have unlearned them
     awaited: Collection[int] = ()  # they may yet score, or read rows that they could not
     with_gaps: Collection[int] = ()  # they could not check something
+    barred: Collection[int] = ()  # the passes left them out for wrong data. They are in none of the sets above
 
 
 class Verdict(NamedTuple):
@@ -72,18 +74,20 @@ class ParentsVerdict(NamedTuple):
 def verdict(sums: Withheld, chosen: Metric | None, stakes: Stakes, sites: Turnout) -> Verdict:
     """`sums` are those of the sites that have scored, and `chosen` is the plan's metric."""
     (gains, is_clear, is_undecided), rows = rank(sums, chosen), witness(sums)
-    unheard = _too_much(rows, stakes, sites.unheard)
+    unheard = _too_much(rows, stakes, {*sites.unheard, *sites.barred})
+    is_for_absence = bool(_too_much(rows, stakes, sites.unheard))
+    may_be_heard = is_for_absence or not _too_much(rows, stakes, sites.barred)
 
     def could_turn(away: Collection[int]) -> bool:
         """What only they have taught is at stake if the passes are thrown away."""
         is_much = stakes.share(away) > stakes.may_miss or (not gains and _too_much(rows, stakes, away))
         return bool(is_much) and not _covers(rows, chosen, stakes, away, either_way=True)
 
-    is_open = could_turn(sites.awaited) or bool(unheard and {*sites.unheard} & {*sites.awaited})
+    is_open = could_turn(sites.awaited) or bool(unheard and may_be_heard and {*sites.unheard} & {*sites.awaited})
     trouble = None
     if _margin(*_gain(rows, chosen, counts_rare=True), sums.lost / (sums.weight or 1)) < 0:
         trouble = BREAKS
-    elif gains and unheard and not _covers(rows, chosen, stakes, sites.unheard):
+    elif gains and is_for_absence and not _covers(rows, chosen, stakes, sites.unheard):
         trouble = UNCOVERED
     if gains and not trouble:
         is_clear = is_clear and not could_turn(sites.with_gaps)
