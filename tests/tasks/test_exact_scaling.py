@@ -2,6 +2,7 @@
 
 import re
 from contextlib import nullcontext
+from functools import partial
 from itertools import product
 
 import pytest
@@ -225,6 +226,13 @@ def test_a_wrapper_scales_the_input_that_the_split_gives(loss):
 def test_the_printed_ranges_do_not_shift_an_output_that_is_never_negative(build):
     built = planned(**mended(build_model=build, site_data=lambda site: positive(site.index)))
     assert r2(shipped(*built, data=positive)(positive(99)[0]), positive(99)[1]) > 0.97
+
+
+@pytest.mark.parametrize(("mean", "spread"), [(0.02, 0.004), (0.5, 0.04)])
+def test_small_targets_behind_a_softplus_train_with_the_printed_line(mean, spread):
+    data = partial(power, mean=mean, spread=spread)
+    built = planned(**mended(build_model=lambda: mlp(1, nn.Softplus()), site_data=lambda site: data(site.index)))
+    assert r2(shipped(*built, data=data)(data(99)[0]), data(99)[1]) > 0.95
 
 
 @pytest.mark.parametrize("is_log", [True, False])

@@ -16,7 +16,7 @@ from skerry.tasks.objective import Objective, line_up
 from skerry.tasks.ranges.measuring import as_rows, moments, scales_of
 from skerry.tasks.ranges.slopes import has_floor
 from skerry.tasks.scaling.far import FAR_SPREADS
-from skerry.tasks.scaling.last_layers import writers
+from skerry.tasks.scaling.last_layers import writers, writing
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.scaling.standardized import Standardized, Units
 from skerry.tasks.tracing.passes import trial_pass
@@ -53,14 +53,28 @@ def targets_problem(model: nn.Module, objective: Objective, batches: Any) -> str
                 or None
             )
         if line_up(outputs := objective.outputs(model, parts).detach(), parts.targets):
-            units = writers(model, last, lambda: objective.outputs(model, parts))[0].values()
+            written, added = writers(model, last, run := partial(objective.outputs, model, parts))
+            units = written.values()
             is_free = torch.stack([torch.ones_like(outputs, dtype=torch.bool), *(each < 0 for each in units)]).all(0)
             mean, spread = moments(outputs.where(is_free, torch.nan).reshape(-1, size).double().numpy())
             is_far = np.hypot(mean - scales[0], spread) > FAR_SPREADS * scales[1]
             is_far |= (UNREACHED * spread < scales[1]) & (scales[1] > FAR_SPREADS)
-            if (is_far & is_free.reshape(-1, size).any(0).numpy()).any():
+            if (is_far & is_free.reshape(-1, size).any(0).numpy()).any() or _is_bent(model, written, added, run):
                 return "the targets are in raw units, and no last layer writes them as they are"
     return None
+
+
+def _is_bent(model: nn.Module, units: Mapping[OutputScaler, Tensor], added: Tensor, run: Callable[[], Tensor]) -> bool:
+    """Whether the model makes something else of a layer's planned mean, as a softplus does of a small one."""
+
+    def means(scaler: OutputScaler, raw: Tensor) -> Tensor:
+        return torch.zeros_like(raw) + scaler.values[0].view(scaler.shape)
+
+    model.eval()
+    with writing({each: partial(means, each) for each in units}), torch.no_grad():
+        found = run().double() - added
+    scaled = ((each.values[:, unit], unit >= 0) for each, unit in units.items() if not is_identity(each.values.numpy()))
+    return any((((found - mean).abs() > spread) & is_written).any() for (mean, spread), is_written in scaled)
 
 
 def outputs_problem(model: nn.Module, objective: Objective, batches: Any) -> str | None:
