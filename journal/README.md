@@ -765,3 +765,13 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A Lightning step that reads its trainer was refused](bug-lightning-step-reads-its-trainer.md)
 - [Raw targets change a gradient by one constant](one-constant.md)
 - [One ranking for the average and the parent](one-ranking.md)
+- [Bug 144: a cell that was dark made the last passes alone](bug-144-returning-cell-trains-alone.md)
+- [Bug 149: after a full disk, an old write replaced newer ones](bug-149-old-write-replaces-newer.md)
+- [Bug 158: after a machine was replaced, rows that had trained judged the parent](bug-158-trained-rows-judge-the-parent.md)
+- [Three printed remedies raised, or asked for what was there](bug-161-remedies-that-raised.md)
+- [A logger's rows of zeros passed for padding](bug-163-rows-of-zeros.md)
+- [Bug 165, in part: a site ran the old bytecode of a mended module](bug-165-stale-bytecode.md)
+- [Bug 166: provisioning again before the start kept the draft's plan](bug-166-provision-has-no-memory.md)
+- [Bug 167: copying a bundle ended every node, or left every site stale](bug-167-copies-at-any-moment.md)
+- [Bug 168: after an upgrade, the least trained sites excluded the best trained](bug-168-old-checkpoints-training.md)
+- [Bug 170: a salvage took today's `target_range`](bug-170-salvage-keeps-its-range.md)

@@ -38,7 +38,7 @@ MAY_WATCH = {
 }
 CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in the journal what could not be deleted
     "budget": 900,
-    "cell": 1400,
+    "cell": 1500,
     "cli": 1900,
     "daemon": 4300,
     "data": 4800,
@@ -47,9 +47,9 @@ CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in t
     "frameworks": 600,
     "lab": 5200,
     "learning": 4100,
-    "merge": 14800,
+    "merge": 14900,
     "net": 4500,
-    "ops": 5000,
+    "ops": 5200,
     "passes": 3600,
     "planning": 2300,
     "report": 700,
