@@ -55,9 +55,7 @@ def test_whole_passes_take_batches_that_a_loader_has_put_on_the_gpu(place):
 
 
 @pytest.mark.filterwarnings("ignore:.*weight_norm. is deprecated")
-@pytest.mark.parametrize(
-    "device", ["cpu", open_case("cuda", RuntimeError, "deepcopy takes only leaf tensors")]
-)
+@pytest.mark.parametrize("device", ["cpu", open_case("cuda", RuntimeError, "deepcopy takes only leaf tensors")])
 def test_a_model_with_weight_norm_can_be_tried_at_a_site_with_a_gpu(monkeypatch, device):
     model, x = nn.utils.weight_norm(nn.Linear(3, 2)), torch.ones(1, 3)
     monkeypatch.setattr(devices, "device_of", lambda _: torch.device(device))
