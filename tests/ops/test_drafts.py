@@ -132,6 +132,7 @@ def test_a_site_that_has_begun_gets_its_plan_back_whatever_the_clock_says(projec
     site = shutil.move(project.site("north"), tmp_path / "north")
     write(project, HEAT, FIRST | {"wind": 400})
     project.provision()
+    assert project.bundle("north").plan != first
     shutil.copytree(project.site("north"), site, dirs_exist_ok=True)
     assert "sites-plan.json" in skerry("node", site, status=1)
     shutil.copy(site / "state/plan.json", project.folder / "authority/sites-plan.json")
