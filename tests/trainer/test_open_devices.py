@@ -2,6 +2,7 @@
 
 import copy
 import math
+from itertools import islice
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +10,7 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils.data import DataLoader
 
 import skerry
 from skerry.data import devices
@@ -19,6 +21,7 @@ from skerry.passes.whole.task_source import TaskSource
 from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.model import initial_model, layout_of
 from skerry.tasks.tracing.probe import difference
+from skerry.trainer.feed import Feed
 from skerry.trainer.loss_check import LossCheck
 from tests.tasks.test_ranges import SITES, task_of
 
@@ -160,3 +163,39 @@ def test_a_truncated_normal_start_is_the_same_on_both_sides_of_torch_2_12(monkey
         monkeypatch.setattr(nn.init, "_no_grad_trunc_normal_", each)
         weights.append(initial_model(task_of(build_model=build_model), 0, None).weight)
     assert torch.equal(*weights)
+
+
+@pytest.mark.parametrize("on_gpu", [False, open_case(True, AssertionError, "its generator is rewound after each read")])
+def test_a_loader_draws_other_noise_for_each_batch(monkeypatch, on_gpu):
+    gpu = torch.Generator().manual_seed(0)
+    stand_ins = {"is_initialized": lambda: True, "device_count": lambda: 1, "get_rng_state": lambda _: gpu.get_state()}
+    stand_ins |= {"get_rng_state_all": lambda: [gpu.get_state()], "set_rng_state": lambda to, _: gpu.set_state(to)}
+    for name, function in stand_ins.items():
+        monkeypatch.setattr(torch.cuda, name, function)
+    loader = DataLoader(range(4), collate_fn=lambda _: torch.rand((), generator=gpu if on_gpu else None).item())
+    assert len({*islice(Feed().batches(loader), 4)}) == 4
+
+
+@pytest.mark.parametrize("size", [1, open_case(1e-9, AssertionError, "nothing scales the loss, so it underflows")])
+def test_the_passes_keep_small_gradients_of_a_loss_in_float16(size):
+    """A loop's GradScaler keeps them. The factor stands for a mean over very many outputs."""
+
+    def loss(model, batch):
+        return size * F.mse_loss(model(batch[0]).half().float(), batch[1])
+
+    rows, model = (torch.ones(400, 3), torch.full((400, 1), 5.0)), nn.Linear(3, 1)
+    task = task_of(loss=loss, site_data=lambda _: rows)
+    TaskGradients(task, model, task.site_data(SITES[0]), SITES[0]).backward(rows)
+    assert model.bias.grad.item() < 0
+
+
+@pytest.mark.parametrize(
+    "device", ["cpu", open_case("meta", (RuntimeError, AssertionError), "Dynamo skips its frames")]
+)
+def test_a_compiled_part_of_a_model_stays_compiled_on_a_gpu(device):
+    torch.compiler.reset()
+    graphs = []
+    part = torch.compile(nn.Linear(2, 2), backend=lambda graph, _: graphs.append(graph) or graph, fullgraph=True)
+    with devices.ranges_checked(nn.Linear(1, 1, device=device)):
+        nn.Sequential(part)(torch.ones(2))
+    assert graphs
