@@ -89,6 +89,14 @@ def test_a_trial_leaves_the_metric_of_a_lightning_module_where_it_was(monkeypatc
     assert isinstance(module.metric.total, OnDevice)
 
 
+@pytest.fixture
+def fresh_compiler():
+    """Dynamo remembers which frames it has skipped, and how often it has compiled each."""
+    torch.compiler.reset()
+    yield
+    torch.compiler.reset()
+
+
 def with_its_own_random_numbers(graph, _):
     """A compiler which, like Inductor, draws a seed and makes its masks from that."""
 
@@ -102,12 +110,11 @@ def with_its_own_random_numbers(graph, _):
 
 
 @pytest.mark.parametrize("dropout", [0, open_case(0.5, UnfitTraining, "the check expects to replay the same masks")])
-def test_a_compiled_loop_with_dropout_is_not_refused_for_another_loss(dropout):
+def test_a_compiled_loop_with_dropout_is_not_refused_for_another_loss(fresh_compiler, dropout):
     def loss(model, batch):
         return F.cross_entropy(model(batch[0]), batch[1])
 
     torch.manual_seed(0)
-    torch.compiler.reset()  # or earlier tests may have used up its recompilations
     model, problems = nn.Sequential(nn.Linear(8, 32), nn.Dropout(dropout), nn.Linear(32, 3)), []
     twin, compiled = copy.deepcopy(model), torch.compile(model, backend=with_its_own_random_numbers)
     check = LossCheck(model, lambda: twin, loss, problems.append)
@@ -192,8 +199,7 @@ def test_the_passes_keep_small_gradients_of_a_loss_in_float16(size):
 @pytest.mark.parametrize(
     "device", ["cpu", open_case("meta", (RuntimeError, AssertionError), "Dynamo skips its frames")]
 )
-def test_a_compiled_part_of_a_model_stays_compiled_on_a_gpu(device):
-    torch.compiler.reset()
+def test_a_compiled_part_of_a_model_stays_compiled_on_a_gpu(fresh_compiler, device):
     graphs = []
     part = torch.compile(nn.Linear(2, 2), backend=lambda graph, _: graphs.append(graph) or graph, fullgraph=True)
     with devices.ranges_checked(nn.Linear(1, 1, device=device)):
