@@ -30,6 +30,15 @@ Both are missing from this month's files. The first must go and the second must 
 
 These were weighed by their counterexamples, and only the last was built.
 
+## What the first fix broke
+
+A second independent test found these, and each now has a test.
+
+- **A site that missed a salvage lost the stuck run's rows,** and its fault's recall fell from 99.5 to 0. The chain named only the salvage. It now names the stuck run too.
+- **A rolling window diluted its oldest part.** That counted for its share of the seventh that kept rows get. It now counts as it did in its own month, up to that seventh.
+- **A relabelled fault came back.** All of a rare class is kept, so it was most of its turbine's kept rows, and "most of that stretch" failed. Rows now count there as the rows that they stand for, over all turbines.
+- **After a parent that was trained elsewhere, no site kept rows that judge.** That came from [the fix of replaced machines](bug-158-trained-rows-judge-the-parent.md), which now leaves such parents out.
+
 ## What is left
 
 - Arrays, Datasets and files without `time=` do not say where a row stood. Their deleted or relabelled rows still come back, but for no more than they counted before. So do rows that were cut from the very start or end of a month.

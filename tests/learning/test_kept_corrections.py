@@ -10,6 +10,7 @@ from torch import nn
 import skerry
 from skerry.data import agreement
 from skerry.data.batches import row_count, take
+from skerry.learning import kept
 from skerry.learning.kept import Keeping
 from skerry.passes.source.task_gradients import TaskGradients
 from skerry.tasks import loading
@@ -68,6 +69,22 @@ def test_a_few_old_rows_beside_this_months_cost_none_of_the_others(tmp_path):
     site.month(read(tmp_path, first := lines_of(1, random)))
     faults = {name: each for name, each in first.items() if each[1]}
     assert len(added(site.month(read(tmp_path, faults | lines_of(2, random))))) > 0.9 * (len(first) - len(faults))
+
+
+def test_a_relabelled_fault_does_not_come_back_although_it_is_most_of_a_turbines_kept_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(kept, "CLASS_ROWS", 100)
+    random, site = np.random.default_rng(0), Site(tmp_path)
+    lines = {name: (x, 0) for name, (x, _) in lines_of(1, random).items()}
+    spell = {name: (x, 1) for name, (x, _) in lines.items() if name[1] == 0 and 1100 <= name[2] < 1200}
+    site.month(read(tmp_path, lines | spell))
+    assert not added(site.month(read(tmp_path, lines | {name: (x, 2) for name, (x, _) in spell.items()})))
+
+
+def test_the_oldest_twelfth_of_a_rolling_window_keeps_its_share(tmp_path):
+    site, year = Site(tmp_path, skerry.Quantities()), [rows(month, (), 1000)[0] for month in range(13)]
+    site.month((readings := torch.cat(year[:12]), readings[:, 2]))
+    trained = features(site.month((readings := torch.cat(year[1:]), readings[:, 2])))
+    assert 0.75 / 12 < (trained[:, 0] == 0).float().mean() <= 1 / 12
 
 
 def test_rows_without_times_that_were_cut_out_count_for_no_more_than_they_did(tmp_path):

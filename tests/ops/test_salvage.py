@@ -15,8 +15,8 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.learner import FolderLearner
 from skerry.fleet.config import load_fleet, parse_start
 from skerry.formats.events import unheard
-from skerry.formats.lineage import Form
-from skerry.formats.manifest import average_manifest
+from skerry.formats.lineage import Form, runs_whose_rows_hold
+from skerry.formats.manifest import ancestry, average_manifest
 from skerry.ops.salvage import plan_salvage
 from skerry.passes.source.task_gradients import TaskGradients
 from skerry.planning.gossip import gossip_bytes
@@ -93,6 +93,13 @@ def test_nobody_is_told_that_a_site_which_was_left_out_has_not_shaped_a_salvage(
     salvage(project, "--without", "hill")
     manifest = average_manifest(project.bundle("north").plan, [], "")
     assert [has_shaped(manifest, site).answer for site in ("hill", "nowhere")] == ["could not check", "no"]
+
+
+def test_the_rows_that_a_site_kept_in_the_stuck_run_hold_after_a_salvage_that_it_missed(project):
+    project.provision()
+    stuck = project.bundle("north").plan.name
+    salvage(project, "--name", "again")
+    assert runs_whose_rows_hold(ancestry(average_manifest(project.bundle("north").plan, [], ""))) == ["again", stuck]
 
 
 def test_provision_mends_a_salvage_and_never_puts_the_stuck_run_back(project):

@@ -15,6 +15,8 @@ from skerry.tasks.model import describe
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.kept_files import keeping_of, kept_path
+from skerry.validation.draw import JUDGES
+from tests.trainer import lone_site
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -86,6 +88,15 @@ def test_a_site_that_missed_march_takes_only_rows_that_still_hold(site, inherite
     bundle.plan = replace(plan, name="april", layout=replace(layout, inherited=Inheritance(ancestors=chain)))
     keeping = keeping_of(bundle)
     assert [each.stem for each in keeping.earlier] == taken and bool(keeping.outdated) == (not taken)
+
+
+def test_after_a_parent_that_was_trained_elsewhere_a_site_keeps_rows_that_judge(tmp_path, monkeypatch):
+    exec((task := write_task(tmp_path)).read_text(), names := {})
+    save_file(names["build_model"]().state_dict(), parent := tmp_path / "parent.safetensors")
+    monkeypatch.setattr(lone_site, "describe", lambda task, seed, _: describe(task, seed, parent))
+    site = LoneSite(tmp_path, monkeypatch, task, steps=100, init_from=str(parent))
+    train(site, tmp_path, features := torch.randn(2000, 8), features[:, :1])
+    assert (torch.load(kept_path(site.bundle))["rows"]["uses"] == JUDGES).sum() > 48
 
 
 @pytest.mark.parametrize("earlier_rows", [True, False])

@@ -8,10 +8,14 @@ from torch.utils.data import DataLoader, TensorDataset
 import skerry
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
+from skerry.formats.manifest import average_manifest
 from skerry.learning.resting import RestingInPasses
+from skerry.planning.planner import make_plan
 from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.loading import load_task
 from skerry.tasks.model import describe_run, initial_model, state_of
+from skerry.tensors.files import read_state, write_state
+from skerry.tensors.state import state_digest
 from skerry.trainer import jobs
 from tests.fleets import write_fleet
 from tests.trainer import task
@@ -31,8 +35,18 @@ class Averaged(nn.Module):
     def forward(self, x):
         return self.net(x) if self.training else self.slow(x)
 
+class Resting(nn.BatchNorm1d):
+    def train(self, mode=True):
+        return super().train(False)
+
 def Normed():
-    return nn.Sequential(nn.Linear(16, 64), nn.BatchNorm1d(64), nn.ReLU(), nn.Linear(64, 4))
+    norms = nn.BatchNorm1d(64), nn.BatchNorm1d(64).requires_grad_(False), Resting(64)
+    return nn.Sequential(nn.Linear(16, 64), *norms, nn.ReLU(), nn.Linear(64, 4))
+
+def Stacked(frozen=1):
+    encoder = nn.TransformerEncoder(nn.TransformerEncoderLayer(8, 2, 16, batch_first=True), 2)
+    encoder.layers[:frozen].requires_grad_(False)
+    return nn.Sequential(nn.Linear(16, 16), nn.Unflatten(1, (2, 8)), encoder, nn.Flatten(), nn.Linear(16, 4))
 
 def site_data(site):
     return (features := torch.randn(400, 16)), features[:, :4].argmax(1)
@@ -48,10 +62,22 @@ def with_parent(folder, model):
     return path, parent
 
 
-def planned(folder, steps):
-    path, parent = with_parent(folder, "Averaged")
-    training = {"steps": steps, "init_from": str(parent)}
-    return describe_run(load_fleet(write_fleet(folder, 4, "1h", run={"task": str(path)}, training=training)))[0]
+def planned(folder, steps, model="Averaged", earlier="Averaged"):
+    """After a run of the `earlier` model."""
+
+    def plan_of(model, **training):
+        (path := folder / f"task_{len(training)}.py").write_text(f"{MODELS}\nbuild_model = {model}")
+        fleet = load_fleet(write_fleet(folder, 4, "1h", run={"task": str(path)}, training=training))
+        return make_plan(fleet, *describe_run(fleet))
+
+    layout, parent = (first := plan_of(earlier)).layout.plain, with_parent(folder, earlier)[1]
+    state = read_state(parent)
+    write_state(parent, layout, state, average_manifest(first, [], state_digest(layout, state)))
+    return plan_of(model, steps=steps, init_from=str(parent)).layout
+
+
+def test_frozen_layers_that_are_only_built_alike_are_no_moving_average(tmp_path):
+    assert not planned(tmp_path, 0, "Stacked", "lambda: Stacked(0)").structure.copies
 
 
 def test_a_moving_average_may_go_on_changing_after_a_parent(tmp_path):
@@ -66,16 +92,17 @@ def test_a_refresh_of_a_model_with_a_moving_average_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("has_parent", [True, False])
-def test_passes_from_a_parent_that_nobody_has_trained_keep_its_statistics(tmp_path, has_parent):
+def test_passes_from_a_parent_that_nobody_has_trained_keep_only_its_frozen_statistics(tmp_path, has_parent):
     path, parent = with_parent(tmp_path, "Normed")
     model = initial_model(load_task(path), 0, parent if has_parent else None)
     before = {name: each.copy() for name, each in state_of(model).items()}
     resting = RestingInPasses(model, before, before)
-    for each in model[1].running_mean, model[1].bias.data:
+    for each in *(model[norm].running_mean for norm in (1, 2, 3)), model[1].bias.data:
         each += 1
     resting.restore()
-    held = {name for name in ("1.running_mean", "1.bias") if (state_of(model)[name] == before[name]).all()}
-    assert held == ({"1.running_mean"} if has_parent else set())
+    names = "1.running_mean", "2.running_mean", "3.running_mean", "1.bias"
+    held = {name for name in names if (state_of(model)[name] == before[name]).all()}
+    assert held == ({"2.running_mean", "3.running_mean"} if has_parent else set())
 
 
 @pytest.fixture

@@ -41,6 +41,8 @@ class Form(Struct, frozen=True, omit_defaults=True):
     keeps_rows: bool = False  # its sites kept some for the next run, as they do from 0.14.0 on
     inherits_rows: bool = False  # and went on with those of the parent's run. Recorded from 0.15.0 on
     retired: tuple[int, ...] = ()  # the classes or flags that the contract allows the model to forget
+    copies: tuple[tuple[str, str], ...] = ()  # as in the run's `Structure`. They may differ by the next run
+    salvaged: tuple[str, ...] = ()  # the stuck runs whose training this one merges, the last first
     went_without: tuple[str, ...] = ()  # the sites that a salvage has left out, whose gossip may be in its model
     has_plain_parent: bool = False  # which does not record what it was taught, and so may know every class
 
@@ -62,14 +64,15 @@ class Ancestor(Struct, frozen=True, omit_defaults=True):
     excluded: tuple[str, ...] = ()  # of which nothing shows whether their gossip reached the others
     gap: str = ""  # why any other site may have shaped it too
     is_unsealed: bool = False
-    inherits_rows: bool = False  # as in its `Form`
+    inherits_rows: bool = False  # these two are as in its `Form`
+    salvaged: tuple[str, ...] = ()
 
 
 def runs_whose_rows_hold(chain: Iterable[Ancestor]) -> list[str]:
     """Newest first, back to the last that dropped the rows before its own, or that did not record whether it had."""
     runs = list[str]()
     for each in chain:
-        runs = [each.run, *runs * each.inherits_rows]
+        runs = [each.run, *each.salvaged, *runs * each.inherits_rows]
     return runs
 
 

@@ -203,7 +203,7 @@ def ancestry(manifest: Manifest) -> tuple[Ancestor, ...]:
     is_unsealed = manifest.stage == "current"
     gap = "an unsealed model does not list the sites of its passes" * is_unsealed
     own = Ancestor(manifest.run, manifest.model_digest, joined, left, unsure, gap, is_unsealed)
-    return *chain, replace(own, inherits_rows=manifest.form.inherits_rows)
+    return *chain, replace(own, inherits_rows=manifest.form.inherits_rows, salvaged=manifest.form.salvaged)
 
 
 def contribution_digest(pieces: Iterable[bytes]) -> bytes:

@@ -24,19 +24,21 @@ def moments_of(data: Data, indexes: Tensor) -> Tensor:
 
 
 def are_edited(
-    moments: Tensor, ages: Tensor, keys: Keys, data: Data, read: Tensor, read_keys: Keys
+    moments: Tensor, ages: Tensor, weights: Tensor, keys: Keys, data: Data, read: Tensor, read_keys: Keys
 ) -> NDArray[np.bool_]:
-    """Of kept rows with these moments, ages and keys. `read` are this month's rows, as far as their keys are known."""
+    """Of kept rows, each of which stands for its weight of its month. `read` are this month's, with known keys."""
     are_alike = np.isin(read_keys, keys)
     present = set(
         zip(read_keys[are_alike], map(tuple, moments_of(data, read[torch.from_numpy(are_alike)]).tolist()), strict=True)
     )
     (groups, times), months = moments.numpy().T, ages.numpy()
     is_here = np.array([each in present for each in zip(keys, map(tuple, moments.tolist()), strict=True)], bool)
-    found = np.zeros(len(keys), bool)
+    between, found = np.zeros((2, len(keys)), bool)
     for month, group in set(zip(months[is_here], groups[is_here], strict=True)):
         own = (months == month) & (groups == group)
-        between = own & (times[own & is_here].min() <= times) & (times <= times[own & is_here].max())
-        if is_here[between].mean() > 0.5:  # or else only some old rows were put beside this month's
-            found |= between & ~is_here
-    return found
+        between |= own & (times[own & is_here].min() <= times) & (times <= times[own & is_here].max())
+    for month in set(months[is_here]):
+        own = between & (months == month)
+        if weights.numpy()[own] @ (is_here[own] - 0.5) > 0:  # or else only some old rows were put beside this month's
+            found |= own & ~is_here
+    return np.asarray(found)

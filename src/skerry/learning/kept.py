@@ -314,11 +314,12 @@ def _that_are_gone(old: Kept, data: Data, read: Tensor, task: Task) -> Kept:
     reader = Reader(both := joined(data, old.columns, int(read[0])))
     places = torch.arange(row_count(data), row_count(both))
     keys, read_keys = reader.keys(places.numpy()), reader.keys(read.numpy())
-    unwanted = np.isin(keys, read_keys) | are_edited(old.moments, old.ages, keys, data, read, read_keys)
+    lines = old.groups * (1 + old.ages.max()) + old.ages
+    weights = old.shares / lines.bincount()[lines]
+    unwanted = np.isin(keys, read_keys) | are_edited(old.moments, old.ages, weights, keys, data, read, read_keys)
     is_gone = torch.from_numpy(~(unwanted | _are_of(old.groups, task.contract.retired, task)))
     if task.targets.has_limits and not isinstance(data, Guarded):  # which sees to that itself
         is_gone &= ~task.targets.outside(take(both, places))
-    lines = old.groups * (1 + old.ages.max()) + old.ages
     left = lines.bincount(is_gone.to(old.shares)) / lines.bincount()
     return old._replace(shares=old.shares * left[lines]).some(is_gone.nonzero()[:, 0])
 
@@ -359,7 +360,10 @@ def _wanted(old: Kept, new: Kept, draws: float) -> tuple[Floats, Floats, Floats]
     before = before / max(1, before.sum())
     fall, rise = (before - now).clip(0), (now - before).clip(0)
     lifts = (1 + draws) * (np.minimum(NEW_SHARE, MOST_LIFT * now) - now).clip(0) * (before == 0)
-    return draws * before + fall + LIFT * (1 + draws) * fall**2 / before.clip(1e-9), draws * rise, lifts
+    months = float(torch.unique(torch.stack([old.groups, old.ages, old.shares], 1), dim=0)[:, 2].sum())
+    least = min(draws, months) * before / max(1e-9, before.sum())  # a part of a month counts as it did in that month
+    wanted = draws * before + fall + LIFT * (1 + draws) * fall**2 / before.clip(1e-9)
+    return np.maximum(wanted, least), draws * rise, lifts
 
 
 def _counted(rows: Kept, places: Tensor, use: int, totals: Floats) -> tuple[Indexes, Floats]:

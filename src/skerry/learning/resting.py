@@ -106,7 +106,7 @@ class Unmoved:
 class RestingInPasses:
     """All sites find the same places in the average. If it has trained nowhere, it says nothing, and none rests.
 
-    A parent's statistics then stay too, since nothing shows which of its norms training would keep in eval mode.
+    Only a parent's frozen norms then keep their statistics, and those that the model itself holds in eval mode.
     """
 
     def __init__(self, model: nn.Module, average: State, initial: State, unmoved: Iterable[str] = ()) -> None:
@@ -117,7 +117,8 @@ class RestingInPasses:
         self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
         self.trained = {at.weight for at in places} - {at.weight for at in resting if at.row is ...}
         self.statistics: set[str] = set()  # of the BatchNorm layers that training kept in eval mode
-        for path, norm in model.named_modules() if len(resting) < len(places) or layout_of(model).inherited else ():
+        norms = model.named_modules() if len(resting) < len(places) else _frozen_norms(model)
+        for path, norm in norms:
             own = [Place(f"{path}.{name}".lstrip("."), each, ...) for name, each in norm.named_buffers(recurse=False)]
             own = [at for at in own if at.name.endswith(("running_mean", "running_var")) and at.name in average]
             if all(np.array_equal(average[at.name], initial[at.name]) for at in own):
@@ -133,6 +134,16 @@ class RestingInPasses:
     def restore(self) -> None:
         for place, values in self._held:
             place.values.copy_(to_torch(values))
+
+
+def _frozen_norms(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
+    """By the plan, so that all sites find the same."""
+    layout = layout_of(model)
+    specs = {spec.name: spec for spec in layout.tensors}
+    for path, norm in model.named_modules() if layout.inherited else ():
+        weight, mean = (specs.get(f"{path}.{name}".lstrip(".")) for name in ("weight", "running_mean"))
+        if mean and ((weight and not weight.trainable) or (not layout.untraced and not mean.changes)):
+            yield path, norm
 
 
 def _bits(encoded: Iterable[str]) -> int:

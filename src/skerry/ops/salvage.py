@@ -156,7 +156,9 @@ def _request(fleet: Fleet, stuck: Record, name: str, start: Start, sites: Sites,
     is_planned = with_core_of(plan.layout, plan.gossip) == plan.layout  # early releases left the core to each site
     form, gone = plan.layout.form, {site.name for site in plan.sites} - {site.name for site in sites}
     if form:
-        form = replace(form, went_without=tuple(sorted({*form.went_without, *gone})))
+        form = replace(
+            form, went_without=tuple(sorted({*form.went_without, *gone})), salvaged=(plan.name, *form.salvaged)
+        )
     return dataclasses.replace(
         stuck.request,
         name=name,

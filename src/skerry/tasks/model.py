@@ -94,7 +94,9 @@ def initial_model(
         load_state(model, parent.state(layout_of(model)))
     layout = replace(with_stated(layout_of(model), task.contract, model), has_clamp=bool(clamps_in(model)) or UNSET)
     readers = [partial(_first_batch, source) for source in sources]
-    layout = traced(layout, model, task.traced_loss, [*readers, partial(_named_batch, task)], twin if parent else None)
+    layout = traced(
+        layout, model, task.traced_loss, [*readers, partial(_named_batch, task)], parent.form.copies if parent else ()
+    )
     _check_state_suffices(task, model, twin, layout)
     layout = layout if standardize or isinstance(model, Standardized) else layout.unscaled
     if parent:
@@ -297,7 +299,8 @@ def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tu
         form = replace(form, predicts=task.kind or "open", outputs=task.contract.names, may_miss=task.contract.may_miss)
         has_plain_parent = bool(parent and not (parent.taught.rows or unlike))
         form = replace(form, keeps_rows=True, retired=task.contract.retired, has_plain_parent=has_plain_parent)
-        form = replace(form, inherits_rows=bool(parent) and task.contract.earlier_rows)
+        copies = layout.structure.copies if layout.structure else ()
+        form = replace(form, inherits_rows=bool(parent) and task.contract.earlier_rows, copies=copies)
     load_state(model, state)  # those spoil their own models, which may share a part with this one
     return replace(layout, form=form), state_digest(layout, state), parent.name if parent else None
 

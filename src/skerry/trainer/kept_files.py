@@ -14,6 +14,10 @@ def kept_path(bundle: Bundle) -> Path:
     return bundle.path / KEPT_DIR / f"{bundle.plan.name}.pt"
 
 
+def has_foreign_parent(bundle: Bundle) -> bool:
+    return any(each.gap == NO_MANIFEST for each in bundle.plan.layout.inheritance.ancestors[-1:])
+
+
 def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
     """A run takes the rows of the parent's run. A site that missed it takes the last that the parent's record allows.
 
@@ -21,7 +25,7 @@ def keeping_of(bundle: Bundle, *, writes: bool = False) -> Keeping:
     """
     plan, path, files = bundle.plan, kept_path(bundle), _files_of_other_runs(bundle)
     chain = plan.layout.inheritance.ancestors
-    if chain and chain[-1].gap != NO_MANIFEST:
+    if chain and not has_foreign_parent(bundle):
         earlier = [each for run in runs_whose_rows_hold(chain) for each in files if each.stem == run]
     else:
         earlier = sorted(files, key=lambda each: each.stem != plan.parent)

@@ -39,7 +39,7 @@ from skerry.tensors.state import State
 from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.initial import site_info as site_info
-from skerry.trainer.kept_files import keeping_of
+from skerry.trainer.kept_files import has_foreign_parent, keeping_of
 from skerry.trainer.stored_record import read_record
 from skerry.trainer.traits import traits_of
 from skerry.validation.split import Withholding
@@ -80,6 +80,7 @@ def withholding_of(bundle: Bundle) -> Withholding:
         has_trained_parent=has_trained_parent,
         checks_copies=True,
         salvages=salvages,
+        has_foreign_parent=has_foreign_parent(bundle),
     )
 
 

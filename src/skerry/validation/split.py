@@ -84,6 +84,7 @@ class Withholding:
     has_trained_parent: bool = False
     checks_copies: bool = False  # for a `doubt`
     salvages: bool = False
+    has_foreign_parent: bool = False  # trained elsewhere, so that nothing shows it to have met this site's rows
 
     def cut(self, data: Data, labels: Callable[[], Labels | None] | None = None) -> Cut:
         """`labels` is called only if rows must be drawn. By default they are those of plain `(x, y)` rows."""
@@ -107,7 +108,7 @@ class Withholding:
         evenly = evenly if len(evenly) >= self.least_rows else judging
         copies = DOUBTS.get(stored.copies, "")
         doubt = copies if copies in MISLEADING else stored.doubt or copies
-        may_have_trained = stored.parent_has_seen or bool(stored.doubt)
+        may_have_trained = (stored.parent_has_seen and not self.has_foreign_parent) or bool(stored.doubt)
         return Cut(steering, judging, weights, evenly, np.sort(untrained), doubt, may_have_trained=may_have_trained)
 
     @property

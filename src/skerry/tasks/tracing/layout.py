@@ -32,13 +32,15 @@ def traced(
     model: nn.Module,
     loss: Loss | None = None,
     readers: Iterable[ReadBatch] = (),
-    new: nn.Module | None = None,
+    earlier_copies: Iterable[tuple[str, str]] = (),
 ) -> Layout:
     """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be.
 
-    `new` is the model as it is built. A moving average no longer equals its original in a parent's weights.
+    `earlier_copies` are those of the parent's run, since a moving average no longer equals its original.
     """
-    copies = tuple((dict(frozen_copies(model if new is None else new)) | dict(frozen_copies(model))).items())
+    trains = {name: weight.requires_grad for name, weight in model.named_parameters()}
+    known = {copy: original for copy, original in earlier_copies if trains.get(copy) is False and trains.get(original)}
+    copies = tuple((known | dict(frozen_copies(model))).items())
     reason = "no batch was found that it takes"
     changing = {frozen for frozen, _ in copies}
     layout = replace(layout, untraced=reason)
