@@ -775,3 +775,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Bug 167: copying a bundle ended every node, or left every site stale](bug-167-copies-at-any-moment.md)
 - [Bug 168: after an upgrade, the least trained sites excluded the best trained](bug-168-old-checkpoints-training.md)
 - [Bug 170: a salvage took today's `target_range`](bug-170-salvage-keeps-its-range.md)
+- [A sound site of its own make was barred as mislabelled](bug-143-sound-site-barred.md)
+- [A model that ends in a softplus did not learn targets near 0.02](bug-softplus-on-small-targets.md)
+- [Only learning a site's rows shows that its labels are sound](telling-unlearned-from-mislabelled.md)

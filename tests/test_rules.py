@@ -54,7 +54,7 @@ CEILINGS = {  # lines of Python in a folder and below it. To raise one, say in t
     "planning": 2300,
     "report": 700,
     "storage": 700,
-    "tasks": 6500,
+    "tasks": 6600,
     "tasks/checks": 1100,
     "tensors": 2200,
     "trainer": 6400,
