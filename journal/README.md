@@ -778,3 +778,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A sound site of its own make was barred as mislabelled](bug-143-sound-site-barred.md)
 - [A model that ends in a softplus did not learn targets near 0.02](bug-softplus-on-small-targets.md)
 - [Only learning a site's rows shows that its labels are sound](telling-unlearned-from-mislabelled.md)
+- [The weather cost 600 real sites 11 points](storm-of-600.md)

@@ -55,7 +55,8 @@ def test_a_site_whose_batch_has_broken_the_gpu_goes_on_without_it(tmp_path, monk
         if device != "cpu":
             raise BROKEN
 
-    used, bundle = [], SimpleNamespace(holds_earlier_run=False, state_dir=tmp_path)
+    settings = SimpleNamespace(changed_ns=lambda _: 0)
+    used, bundle = [], SimpleNamespace(holds_earlier_run=False, state_dir=tmp_path, path=tmp_path, settings=settings)
     monkeypatch.setattr(jobs, "train", train)
     monkeypatch.setattr(jobs, "training_device", lambda: "cuda")
     failure, second = (jobs.run_job("train", bundle, use_gpu=True) for _ in range(2))
