@@ -17,7 +17,9 @@ from skerry.merge.keeping.sender import billed_bytes
 PART_BYTES = 1 << 20
 
 
-def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4, part_bytes=PART_BYTES, **link):
+def pass_round(
+    folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4, part_bytes=PART_BYTES, averaged=(), **link
+):
     """Which sites have the parent in the end, and what each has left of gossip's bytes."""
     plan = Setting(sites).plan()
     linked = tuple(replace(site, **link) for site in plan.sites)
@@ -33,7 +35,7 @@ def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4
     def site(index):
         async def try_ask(peer, request, *_):
             if request == PULSE:
-                return pulse(parent=await models[peer].stock())
+                return pulse(parent=await models[peer].stock(index))
             part = await models[peer].answer(index, request)
             if isinstance(part, bytes):
                 await asyncio.sleep(0.002)
@@ -56,7 +58,7 @@ def pass_round(folder, size_bytes, holders, gossip_bytes, align_bytes=0, sites=4
             find_parent=lambda: paths[index] if paths[index].exists() else None,
         )
         peers, meter = SimpleNamespace(try_ask=try_ask, directory=plan.sites), SimpleNamespace(affords=affords)
-        return ParentModel(bundle, peers, meter, Random(index), give_up, asyncio.Event())
+        return ParentModel(bundle, peers, meter, Random(index), give_up, asyncio.Event(), lambda peer: peer in averaged)
 
     async def all_at_once():
         (can_send := asyncio.Event()).set()
@@ -86,6 +88,12 @@ def test_one_holder_that_can_pay_for_one_copy_is_enough_for_five_askers(tmp_path
 def test_the_parent_takes_none_of_alignings_bytes(tmp_path):
     _, rooms = pass_round(tmp_path, 865_000, [1, 2, 3], 100_000, align_bytes=10**7)
     assert min(rooms) >= 0
+
+
+@pytest.mark.parametrize("averaged", [[0, 2, 3], [2, 3]])
+def test_only_a_site_that_is_in_the_average_and_so_awaited_gets_it_out_of_those(tmp_path, averaged):
+    has_it, _ = pass_round(tmp_path, 865_000, [2, 3], 0, align_bytes=10**7, averaged=averaged)
+    assert has_it[:2] == [0 in averaged, False]
 
 
 def test_a_download_that_cannot_end_is_not_begun(tmp_path):

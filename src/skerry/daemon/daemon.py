@@ -154,7 +154,13 @@ class Daemon:
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
         self.parent = ParentModel(
-            bundle, site.peers, site.account, host.random, self.trainer.record_failure, site.finished
+            bundle,
+            site.peers,
+            site.account,
+            host.random,
+            self.trainer.record_failure,
+            site.finished,
+            site.is_in_average,
         )
         site.route(PullParent, self.parent.answer)
         self._current = CurrentModel(site, folder, self._status_writer.earlier_current_bytes)
@@ -253,7 +259,7 @@ class Daemon:
             return await call_back(self.bundle, self._addresses, self.site.account, peer)
         if question == PULSE:
             ranges = await asyncio.to_thread(noted_ranges, self.bundle) if peer == OBSERVER else None
-            return pulse(self.site.recorded_bytes(peer), await self.parent.stock(), self.task.own, ranges)
+            return pulse(self.site.recorded_bytes(peer), await self.parent.stock(peer), self.task.own, ranges)
         if question == RANGES and peer == OBSERVER:
             return msgspec.json.encode(await asyncio.to_thread(noted_ranges, self.bundle))
         ledger = self.site.account.ledger

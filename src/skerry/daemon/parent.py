@@ -5,6 +5,8 @@ short of bytes sends a smaller part. What has arrived is on the site's disk, and
 
 Only a whole copy is of use. So a site asks for no part until its neighbours can pay for all, and a neighbour that
 cannot pay for two downloads sees the first to its end.
+
+Gossip's bytes pay for it. Aligning's do too for a site that is in the average, since the passes wait for that one.
 """
 
 import asyncio
@@ -12,6 +14,7 @@ import bisect
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import takewhile
 from pathlib import Path
 from random import Random
@@ -25,7 +28,7 @@ from skerry.daemon.inspection import PULSE, ParentStock, Pulse
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.fleet.cells import Topology
 from skerry.formats.messages import PullParent
-from skerry.formats.plan import Plan
+from skerry.formats.plan import OBSERVER, Plan
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.net.peers import Peers
 from skerry.tensors.files import write_state
@@ -89,7 +92,9 @@ class ParentModel:
         random: Random,
         on_problem: Callable[[str], None],
         finished: asyncio.Event,
+        is_in_average: Callable[[int], bool] = lambda _: False,
     ) -> None:
+        self._is_in_average = is_in_average
         self._bundle, self._peers, self._random, self._on_problem = bundle, peers, random, on_problem
         self._meter, self._part_bytes, self._finished = meter, bundle.plan.merge.batch_bytes, finished
         self._arriving = _arriving(bundle)
@@ -115,8 +120,8 @@ class ParentModel:
             await retries.sleep()
         self.is_here.set()
 
-    async def stock(self) -> ParentStock:
-        spare_bytes = _most(self._bundle.plan, self._bundle.index, self._spares)
+    async def stock(self, peer: int = OBSERVER) -> ParentStock:
+        spare_bytes = _most(self._bundle.plan, self._bundle.index, partial(self._spares, peer))
         return await asyncio.to_thread(stock_of, self._bundle, spare_bytes)
 
     async def answer(self, peer: int, request: PullParent) -> bytes | float | None:
@@ -128,18 +133,19 @@ class ParentModel:
         ahead = takewhile(lambda asker: asker != peer, self._promised)
         ahead_bytes = sum(self._promised[asker][0] for asker in ahead)
         rate_bytes_s = min(plan.site(self._bundle.index).up_bytes_s, self._peers.directory[peer].down_bytes_s)
-        if ahead_bytes and not self._spares(ahead_bytes + 2 * size):
+        if ahead_bytes and not self._spares(peer, ahead_bytes + 2 * size):
             return min(ahead_bytes / rate_bytes_s, LONGEST_WAIT * plan.link.patience_s)
-        while not self._spares(2 * size):
+        while not self._spares(peer, 2 * size):
             if (size := size // 2) < LEAST_PART_BYTES:
                 self._promised.pop(peer, None)
                 return None
         self._promised[peer] = left_bytes, now() + min(size, left_bytes) / rate_bytes_s + plan.link.patience_s
         return await asyncio.to_thread(self._read, request.start, size)
 
-    def _spares(self, payload_bytes: int) -> bool:
-        """Until the run has ended, only out of gossip's bytes."""
-        purposes = [Purpose.EARLIER_RUN] + [Purpose.GOSSIP] * (not self._finished.is_set())
+    def _spares(self, peer: int, payload_bytes: int) -> bool:
+        purposes = [Purpose.EARLIER_RUN] + [Purpose.GOSSIP] * (
+            not (self._finished.is_set() or self._is_in_average(peer))
+        )
         amount = round(billed_bytes(self._bundle.plan, payload_bytes))
         return all(self._meter.affords(amount, purpose, bulk=True) for purpose in purposes)
 

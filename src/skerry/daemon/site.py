@@ -113,6 +113,10 @@ class Site:
         assert self.manifest
         return self.manifest
 
+    def is_in_average(self, site: int) -> bool:
+        average, name = self._merge.average, self._context.name(site)
+        return average is not None and any(each.site == name for each in average.contributors)
+
     def recorded_bytes(self, member: int) -> int | None:
         """The most that a member of this cell has said that it may have sent."""
         is_known = self.caught_up.is_set() and member in self._voter.slots()
