@@ -38,6 +38,7 @@ class LoneSite:
         self.bundle.state_dir.mkdir(exist_ok=True)
         self.checkpoints = Checkpoints.of(self.bundle)
         self.stop_at = self.cutoff_at = float("inf")
+        self.progress = lambda drawn: 0.9  # of the clock
         self.statuses = []
         monkeypatch.setattr(joining, "DaemonLink", lambda *_, **__: self)
         monkeypatch.setattr(joining, "Run", self._start)
@@ -61,10 +62,10 @@ class LoneSite:
         if may_stop and self._feed.drawn >= self.stop_at:
             raise Stopped
         cutoff_s = CUTOFF_S if self._feed.drawn < self.cutoff_at else 0.0
-        if cutoff_s == self._told:
+        if (clock := (cutoff_s, self.progress(self._feed.drawn))) == self._told:
             return time.sleep(min(timeout_s, 0.01))
-        self._told = cutoff_s
-        return messages.Clock(time.monotonic() - 0.9 * CUTOFF_S, cutoff_s)
+        self._told = clock
+        return messages.Clock(time.monotonic() - clock[1] * CUTOFF_S, cutoff_s)
 
     def send(self, message):
         messages.frame(message)

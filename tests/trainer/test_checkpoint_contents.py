@@ -200,6 +200,14 @@ def test_a_stop_inside_an_update_of_several_batches_counts_none_of_them(lone):
     assert site.last().label.steps == unflatten(site.last().rest)["feed"]["drawn"] == 8
 
 
+def test_without_gossip_the_time_that_has_passed_is_no_training(lone):
+    site = lone(steps=None, updates=2048)
+    site.stop_at, site.progress = 205, lambda drawn: 0.05 if drawn < 50 else 0.9
+    with pytest.raises(Stopped):
+        loop(site, loader())
+    assert site.last().label.progress > 0.89 and site.last().label.training == 10
+
+
 def test_a_restart_on_fewer_rows_is_as_far_through_its_updates_as_before(lone):
     site = lone(steps=None, updates=8192)
     site.stop_at = 64

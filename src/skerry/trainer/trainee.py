@@ -148,6 +148,9 @@ class Trainee:
         typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
         done = self.feed.updates / planned if (planned := site_updates(self._plan, self.rows)) else clock_progress
         done = 1 if self._plan.training.is_skipped else done
+        age = mixer.age  # without gossip that is only time, which counts if the site keeps up with the smallest ones
+        if not self._plan.gossip.rounds and (fewest := site_updates(self._plan, 0)):
+            age = min(age, self.feed.updates / fewest)
         label = Label(
             steps=steps,
             weight=self.rows,
@@ -155,7 +158,7 @@ class Trainee:
             behind=not mixer.may_contribute_at(clock_progress),
             progress=clock_progress,
             age=mixer.age,
-            training=round(FULL_TRAINING * min(1, max(mixer.age, done))),
+            training=round(FULL_TRAINING * min(1, max(age, done))),
             peers=dict(self._peers),
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
