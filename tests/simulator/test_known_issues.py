@@ -10,7 +10,7 @@ from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting, planned_passes
 from skerry.formats.chunks import CHUNKS_PREFIX
-from tests.simulator.telling import DAY_S, run_to, status, story
+from tests.simulator.telling import DAY_S, contributors, run_to, status, story
 from tests.simulator.test_ending import fleet_of, shipped
 from tests.simulator.test_running_low import SMALL, spend
 
@@ -39,6 +39,18 @@ def test_a_site_on_a_small_budget_gets_the_model_though_a_copy_of_it_ran_in_the_
         heal = trouble.clone(0, "old")
         fleet.run_for(HOUR_S)
         heal()
+
+
+@known("a spare cannot tell itself from a site that has lost its disk, and the keepers ask it for the pieces")
+def test_a_spare_machine_without_a_checkpoint_does_not_get_its_site_excluded():
+    with story(6) as (fleet, trouble):
+        fleet.run_for(fleet.plan.cutoff_s - 6 - fleet.now_s)
+        heal = trouble.clone(0, "empty")
+        fleet.clones[0].incarnation.learner._steps = 0
+        run_to(fleet, "manifest")
+        heal()
+        found = contributors(fleet)
+    assert 0 in found
 
 
 @known("a site with an empty disk must send a few kB to learn that it may send nothing")

@@ -211,6 +211,23 @@ def test_weights_with_a_flaw_stay_out_although_the_only_sound_site_is_away_for_l
         assert contributors(fleet) == {0}
 
 
+def test_members_without_weights_wait_for_the_only_sound_site_too():
+    with story(8, cell_size=4) as (fleet, trouble):
+        trouble.harmed |= set(range(8))
+        for machine in fleet.machines[1:]:
+            machine.flaw = Flaw.BEHIND
+        for site in (mates := fleet.topology.members(0)[1:]):
+            fleet.machines[site].trainer_broken = True
+            trouble.crash(site)()
+            fleet.run_for(10)
+        run_to(fleet, "cutoff")
+        start = trouble.crash(0)
+        fleet.run_for(DAY_S)
+        assert Waiting(BETTER_WEIGHTS, ("site-0",)) in status(fleet, mates[0]).waiting and not fleet.events("frozen")
+        start()
+        assert contributors(fleet) == {0}
+
+
 def test_sites_with_a_flaw_give_way_to_a_sound_one_that_is_not_their_neighbour():
     with story(12, cell_size=4) as (fleet, trouble):
         trouble.harmed |= set(range(12))

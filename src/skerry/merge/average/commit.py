@@ -154,7 +154,7 @@ class Commit:
             waiting.append(Waiting("members that may return before it redoes their sums", context.names_down(awaited)))
         if storing := self.decide.awaited():
             waiting.append(Waiting("members that are still storing their contributions", context.names(storing)))
-        if context.me in storing:
+        if context.me in storing or (self._voter.decided(context.me) and self.store.fitness.awaited()):
             waiting.append(self.store.waiting())
         if context.account.would_stall(context.plan.merge.batch_bytes, context.patience_s):
             waiting.append(Waiting("its cell to record its next bytes", context.names_down(context.members)))
@@ -261,6 +261,7 @@ class Commit:
             context.emit("decided", of=context.name(site), outcome="excluded", reason=decision.reason)
             if site == context.me:
                 context.emit("excluded", reason=decision.reason)
+                context.tasks.spawn(self.store.fitness.spare_the_silent())
 
     async def _work_on(self, site: int) -> None:
         await self.begun.wait()

@@ -10,6 +10,7 @@ the cell have better ones, since a few sites alone can make a far worse model.
 
 Weights with any other `Flaw` are a last resort, and give way to better ones anywhere in the fleet. Silence says nothing
 about a site's weights. So until better ones are found, the cell excludes no silent member, unless it is told to finish.
+Members without weights see to that too, since the last resorts may all be in other cells.
 """
 
 import asyncio
@@ -68,6 +69,20 @@ class Fitness:
         """Raises `NothingToContribute`. A site that was cut off at the cutoff hears of a mend only after it froze."""
         if (own := self._rated(record)).flaw > record.flaw and await self._gives_way(own):
             raise NothingToContribute(EARLIER_TASK)
+
+    async def spare_the_silent(self) -> None:
+        """For a site that is excluded. It asks nobody unless a member falls silent before sound weights are known."""
+        context = self._context
+
+        def is_settled() -> bool:
+            return self._least_flaw() < Flaw.UNJUDGED or not self._unheard()
+
+        def is_one_silent() -> bool:
+            return not all(map(context.peers.is_up, self._unheard()))
+
+        await until(lambda: is_settled() or is_one_silent(), self._voter.changed, context.peers.changed)
+        if not is_settled():
+            await self._has_better_in_fleet(Flaw.UNJUDGED)
 
     def awaited(self) -> list[int]:
         """The members that may have better weights than this site's last resort, and must not be excluded yet."""
