@@ -56,7 +56,7 @@ average. It also asked one site of each other cell about that site alone, so a s
 The veto lasts only while the site knows of no better weights anywhere, so a fleet with one sound site in reach never waits. Otherwise only the operator knows whether the silent
 site will return. `finish` lifts the veto, and so does a salvage without that site. Questions are repeated ever less often, so a wait of days costs few bytes.
 
-One case is left to a timer. A cell in which no member that answers has any weights has nobody to veto, and excludes its silent member. Flawed weights from other cells can then make the average, and `verify` fails.
+At first a cell in which no member that answers had any weights had nobody to veto. That was [bug 150](bug-150-wrong-sites-excluded.md).
 
 ## Untrained sites
 
