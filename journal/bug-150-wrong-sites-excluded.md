@@ -10,7 +10,9 @@
 
 **Fix.** A member that is excluded now vetoes too, until it knows of sound weights anywhere in the fleet. It asks nobody unless a member falls silent before such weights are known.
 
-**Cost.** A fleet in which no site that answers has any weights now waits for a silent one, until `skerry finish`.
+It stops if no site in reach has any weights. At first it did not, and a fleet that could make no model no longer said so.
+
+**Cost.** A fleet without any weights and with silent sites in two cells now waits for them, until `skerry finish`.
 
 **Test.** `test_members_without_weights_wait_for_the_only_sound_site_too`.
 

@@ -82,7 +82,7 @@ class Fitness:
 
         await until(lambda: is_settled() or is_one_silent(), self._voter.changed, context.peers.changed)
         if not is_settled():
-            await self._has_better_in_fleet(Flaw.UNJUDGED)
+            await self._has_better_in_fleet(Flaw.UNJUDGED, for_others=True)
 
     def awaited(self) -> list[int]:
         """The members that may have better weights than this site's last resort, and must not be excluded yet."""
@@ -158,14 +158,24 @@ class Fitness:
         await self._ask_cell(lambda: better() >= needed or better() + len(self._unheard()) < needed)
         return better() >= needed
 
-    async def _has_better_in_fleet(self, flaw: Flaw) -> bool:
-        """Its own cell is asked first, and mostly settles it. Any member can answer for another cell."""
+    async def _has_better_in_fleet(self, flaw: Flaw, *, for_others: bool = False) -> bool:
+        """Its own cell is asked first, and mostly settles it. Any member can answer for another cell.
+
+        A site that asks `for_others` stops if nobody in reach has any weights, since no worse model can then be made.
+        """
         context, topology = self._context, self._context.topology
         others = [rotated(cell, topology.seat_of(context.me)) for cell in topology.cells if context.me not in cell]
 
-        def is_found() -> bool:
+        def least() -> Flaw:
             told = (each.flaw for site, each in self._answers.items() if site not in context.members)
-            return min((self._least_flaw(), *told)) < flaw
+            return min((self._least_flaw(), *told))
+
+        def is_found() -> bool:
+            return least() < flaw
+
+        def is_enough() -> bool:
+            are_all_in = all(site in context.members and not context.peers.is_up(site) for site in unheard())
+            return is_found() or (for_others and are_all_in and least() is Flaw.NO_WEIGHTS)
 
         def unheard() -> list[int]:
             cells = [cell for cell in others if self._answers.keys().isdisjoint(cell)]
@@ -174,8 +184,8 @@ class Fitness:
 
         self._is_last_resort = True
         try:
-            await race(self._ask_cell(is_found), asyncio.sleep(context.patience_s))
-            await self._ask(unheard, is_found)
+            await race(self._ask_cell(is_enough), asyncio.sleep(context.patience_s))
+            await self._ask(unheard, is_enough)
         finally:
             self._is_last_resort = False
         return is_found()
