@@ -10,6 +10,7 @@
 
 **Fix.** A member that is excluded now vetoes too, until it knows of sound weights anywhere in the fleet. It asks nobody unless a member falls silent before such weights are known.
 
+The veto holds for the first deadline for storing too, and lasts until that site has stored. Without that, the real site was awaited, and then excluded as late the moment that it woke.
 It stops if no site in reach has any weights. At first it did not, and a fleet that could make no model no longer said so.
 
 **Cost.** A fleet without any weights and with silent sites in two cells now waits for them, until `skerry finish`.

@@ -211,7 +211,8 @@ def test_weights_with_a_flaw_stay_out_although_the_only_sound_site_is_away_for_l
         assert contributors(fleet) == {0}
 
 
-def test_members_without_weights_wait_for_the_only_sound_site_too():
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_members_without_weights_wait_for_the_only_sound_site_too(is_paused):
     with story(8, cell_size=4) as (fleet, trouble):
         trouble.harmed |= set(range(8))
         for machine in fleet.machines[1:]:
@@ -221,8 +222,8 @@ def test_members_without_weights_wait_for_the_only_sound_site_too():
             trouble.crash(site)()
             fleet.run_for(10)
         run_to(fleet, "cutoff")
-        start = trouble.crash(0)
-        fleet.run_for(DAY_S)
+        start = trouble.pause(0) if is_paused else trouble.crash(0)
+        fleet.run_for(fleet.plan.merge.store_deadline_s if is_paused else DAY_S)
         assert Waiting(BETTER_WEIGHTS, ("site-0",)) in status(fleet, mates[0]).waiting and not fleet.events("frozen")
         start()
         assert contributors(fleet) == {0}

@@ -114,7 +114,8 @@ class Decide:
 
     def opinion(self, site: int) -> Opinion:
         decided, overdue = self._voter.decided(site), self._why_overdue(site) is not None
-        pressed, at_fault = self._is_pressed(), site == self._context.me and self._is_at_fault()
+        pressed = self._is_pressed() and site not in self._spared()
+        at_fault = site == self._context.me and self._is_at_fault()
         if self._is_late():
             return Opinion(decided, overdue, False, None, pressed, at_fault)
         holding = self._copies.whole_copy(site) is not None or site in self._spared()

@@ -43,6 +43,7 @@ class Fitness:
         self._answers: dict[int, Flawed] = {}  # of members for themselves, and of other sites for their cells
         self._changed = Signal()
         self._is_last_resort = False  # while it looks for better weights
+        self._only_sound: list[int] = []  # members that it has waited for with good reason, and that must yet store
 
     async def freeze(self) -> Trained:
         """Raises `NothingToContribute`."""
@@ -82,11 +83,20 @@ class Fitness:
 
         await until(lambda: is_settled() or is_one_silent(), self._voter.changed, context.peers.changed)
         if not is_settled():
+            silent = [member for member in self._unheard() if not context.peers.is_up(member)]
             await self._has_better_in_fleet(Flaw.UNJUDGED, for_others=True)
+            sound = [site for site, each in self._answers.items() if each.flaw < Flaw.UNJUDGED]
+            self._only_sound = sound if {*sound} <= {*silent} else []
 
     def awaited(self) -> list[int]:
         """The members that may have better weights than this site's last resort, and must not be excluded yet."""
-        return self._unheard() if self._is_last_resort and not self._context.peers.standing.has_order else []
+        if self._context.peers.standing.has_order:
+            return []
+        if self._is_last_resort:
+            return self._unheard()
+        decisions = {member: self._voter.decided(member) for member in self._context.members if self._only_sound}
+        has_one_stored = any(isinstance(each, Record) for each in decisions.values())
+        return [member for member in self._only_sound if not (has_one_stored or decisions[member])]
 
     async def answer(self, peer: int, request: AskFlaw) -> Flawed | None:
         """A site of another cell is told the least flaw in this one."""
