@@ -19,7 +19,7 @@
 
 Sketched passes do not have this fault, since their last turn is one of all cells.
 
-**Cost.** A dark cell's visits are no longer made up. In the case above the run now makes 90 passes and scores 98.5, where its calm twin makes 98 and scores 98.3. `Course` has two more fields, which a stored baton may lack.
+**Cost.** A dark cell's visits are no longer made up. In the case above the run now makes 90 passes and scores 98.5, where its calm twin makes 98 and scores 98.3. The same 64 fresh seeds of whole passes, with random faults, faults that heal and churn, passed before and after. `Course` has two more fields, which a stored baton may lack.
 
 One older test demanded the bug: that a dark cell makes all of its visits later. It now demands that the others lose none, and that the dark cell's bytes stay unspent. The expected failure `test_an_owner_in_the_last_visit_keeps_the_bytes_for_a_latecomer` began to pass, only because the last visit has moved. Its bug shows in about half of all timings, so it now tries eight.
 

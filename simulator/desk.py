@@ -35,6 +35,20 @@ class Held(NamedTuple):
 _VIEWS = msgspec.msgpack.Decoder(list[tuple[ViewName, Held]])
 
 
+class Core:
+    """One job at a time. Short ones are paid for together, which is faster to simulate."""
+
+    def __init__(self) -> None:
+        self._busy, self._owed_s = asyncio.Lock(), 0.0
+
+    async def work(self, takes_s: float) -> None:
+        self._owed_s += takes_s
+        if self._owed_s >= LEAST_SLEEP_S:
+            owed_s, self._owed_s = self._owed_s, 0.0
+            async with self._busy:
+                await asyncio.sleep(owed_s)
+
+
 class StandInDesk:
     def __init__(
         self, plan: Plan, site: int, annals: Annals, disk: Disk, learner: StandInLearner, slowness: Callable[[], float]
@@ -48,7 +62,7 @@ class StandInDesk:
         self._views: dict[ViewName, Held] = {}  # while it is open
         self._lineages: list[Lineage] | None = None
         self._saving: asyncio.Task[None] | None = None
-        self._core, self._owed_s = asyncio.Lock(), 0.0
+        self._core = Core()
 
     async def open(self) -> Sequence[int]:
         assert self._learner.has_average.is_set() and not self._views
@@ -192,12 +206,7 @@ class StandInDesk:
             await self._disk.put({VIEWS: msgspec.msgpack.encode([*self._views.items()]) if self._views else b""})
 
     async def _work(self, part: int, each_s: float) -> None:
-        """One job at a time. Short ones are paid for together, which is faster to simulate."""
-        self._owed_s += each_s * self._annals.sizes[part] * self._slowness()
-        if self._owed_s >= LEAST_SLEEP_S:
-            owed_s, self._owed_s = self._owed_s, 0.0
-            async with self._core:
-                await asyncio.sleep(owed_s)
+        await self._core.work(each_s * self._annals.sizes[part] * self._slowness())
         assert self._views, "a call to a desk that is not open"
 
 

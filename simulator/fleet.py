@@ -42,6 +42,7 @@ from skerry.formats.messages import Gossip
 from skerry.formats.orders import Admit, Deed, Order, Terms
 from skerry.formats.plan import Plan
 from skerry.formats.task_version import TaskVersion
+from skerry.merge.learner import Learner
 from skerry.planning.extension import bought
 from skerry.tensors.state import State
 from skerry.waiting import Signal, race, until
@@ -109,23 +110,7 @@ class Incarnation:
             SimulatedDisk(platter, process, lambda: random.uniform(*SYNC_S), self._crash_point)
             for platter in (machine.control_db, machine.piece_db)
         )
-        steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
-        layout, freeze_s = fleet.codec.layout, random.uniform(*FREEZE_S)
-        learner = StandInLearner(
-            layout, machine.site, steps, freeze_s, self.control_db, self._publish, lambda n: fleet.loss(n)
-        )
-        learner.make_desk = lambda: StandInDesk(
-            fleet.plan, machine.site, fleet.annals, self.control_db, learner, lambda: machine.slowness
-        )
-        learner.are_batches_bad = lambda: machine.trainer_fault == "bad batches"
-        learner.annals = fleet.annals
-        learner.label = lambda trained: replace(
-            trained,
-            task=machine.trained_on.digest if machine.trained_on else "",
-            flaw=machine.flaw,
-            doubt="flawed",
-            training=machine.training,
-        )
+        learner = self._new_learner(random)
         self.task = RunTask(machine.task)
         plan, admission = fleet.bundle_of(machine.site)
         host = Host(
@@ -147,13 +132,34 @@ class Incarnation:
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
         self._relay = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._relay.follow)
-        self.learner, self.trainer_changed = learner, Signal()
+        self.trainer_changed = Signal()
         process.create_task(self._run())
 
     def ask(self, question: Callable[[Site], T]) -> T:
         """Look at the site from outside, as its status page does."""
         with self.process.running():
             return question(self.site)
+
+    def _new_learner(self, random: Random) -> Learner:
+        fleet, machine = self._fleet, self._machine
+        steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
+        layout, freeze_s = fleet.codec.layout, random.uniform(*FREEZE_S)
+        self.learner = learner = StandInLearner(
+            layout, machine.site, steps, freeze_s, self.control_db, self._publish, lambda n: fleet.loss(n)
+        )
+        learner.make_desk = lambda: StandInDesk(
+            fleet.plan, machine.site, fleet.annals, self.control_db, learner, lambda: machine.slowness
+        )
+        learner.are_batches_bad = lambda: machine.trainer_fault == "bad batches"
+        learner.annals = fleet.annals
+        learner.label = lambda trained: replace(
+            trained,
+            task=machine.trained_on.digest if machine.trained_on else "",
+            flaw=machine.flaw,
+            doubt="flawed",
+            training=machine.training,
+        )
+        return learner
 
     async def _run(self) -> None:
         training = asyncio.create_task(self._train())
@@ -226,6 +232,8 @@ async def _offload(work: Callable[[], T]) -> T:
 
 
 class Fleet:
+    incarnation_type = Incarnation
+
     def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec, parts: int | None = None) -> None:
         self.plan, self.codec = plan, codec
         self.annals = Annals(part_sizes(plan, parts))
@@ -275,7 +283,7 @@ class Fleet:
             self.network.dark.discard(machine.site)
             self.platters += [(machine.site, machine.control_db), (machine.site, machine.piece_db)]
             machine.failure = None
-            machine.incarnation = Incarnation(self, machine)
+            machine.incarnation = self.incarnation_type(self, machine)
 
     def crash(self, machine: Machine, *, power_loss: bool = False) -> None:
         """Stop its process between two instructions. Writes that were not synced are lost."""
@@ -316,7 +324,7 @@ class Fleet:
 def simulate(
     plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec, parts: int | None = None
 ) -> Iterator[Fleet]:
-    """A fleet whose sites all start within the first seconds of the run, except those that are to be admitted."""
+    """With stand-ins for all of the learning."""
     fleet = Fleet(plan, seed, codec_type(plan), parts)
     with (
         mock.patch("skerry.merge.merge.Codec.of", lambda _: fleet.codec),
@@ -328,13 +336,20 @@ def simulate(
         mock.patch("skerry.merge.align.visits.calls.len", true_length, create=True),
         mock.patch("skerry.merge.chunks.len", true_length, create=True),
         mock.patch("skerry.formats.chunks.len", true_length, create=True),
+        started(fleet),
     ):
-        thresholds = gc.get_threshold()
-        gc.set_threshold(200_000)  # most of a run's objects live to its end, and looking them over doubles its cost
-        try:
-            for machine in fleet.machines[: len(plan.everyone) - len(plan.admitted or ())]:
-                fleet.timeline.at(fleet.random.uniform(0, 2), fleet.start, machine)
-            yield fleet
-        finally:
-            fleet.timeline.close()
-            gc.set_threshold(*thresholds)
+        yield fleet
+
+
+@contextmanager
+def started(fleet: Fleet) -> Iterator[None]:
+    """Its sites all start within the first seconds of the run, except those that are to be admitted."""
+    plan, thresholds = fleet.plan, gc.get_threshold()
+    gc.set_threshold(200_000)  # most of a run's objects live to its end, and looking them over doubles its cost
+    try:
+        for machine in fleet.machines[: len(plan.everyone) - len(plan.admitted or ())]:
+            fleet.timeline.at(fleet.random.uniform(0, 2), fleet.start, machine)
+        yield
+    finally:
+        fleet.timeline.close()
+        gc.set_threshold(*thresholds)

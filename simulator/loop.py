@@ -225,6 +225,19 @@ class _Loop(asyncio.BaseEventLoop):
         heapq.heappush(timeline.timers, (wake_s, due_s, next(timeline.serials), call))
         return call
 
+    def run_in_executor(self, executor: Any, func: Any, *args: Any) -> asyncio.Future[Any]:  # type: ignore[override]
+        """No thread is started. As in one, the work is done even if its caller is cancelled."""
+
+        def work() -> None:
+            try:
+                settle(future, func(*args))
+            except Exception as error:
+                settle(future, error)
+
+        future: asyncio.Future[Any] = self.create_future()
+        self.call_soon(work)
+        return future
+
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         if len(self._tasks) >= self._prune_at:
             self.prune()
