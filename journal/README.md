@@ -779,3 +779,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A model that ends in a softplus did not learn targets near 0.02](bug-softplus-on-small-targets.md)
 - [Only learning a site's rows shows that its labels are sound](telling-unlearned-from-mislabelled.md)
 - [The weather cost 600 real sites 11 points](storm-of-600.md)
+- [The wrong sites were excluded](bug-150-wrong-sites-excluded.md)
+- [A site that had lost its disk was awaited, and refused the parent](bug-151-awaited-site-refused-the-parent.md)
+- [Real learning on virtual time](learning-on-virtual-time.md)
