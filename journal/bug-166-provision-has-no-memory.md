@@ -33,7 +33,18 @@ If no site could be reached, a copy of a site's plan at `authority/sites-plan.js
 
 Planning anew changes the plan more often, and a site that had merely waited used to refuse every other plan. Such a site now sets its draft's state aside, and a running node does so by itself.
 
-**Cost.** Before the start, rows that have grown or gone since the last `provision` can change the plan, and every site then needs its new bundle. Bytes that a site sent while it waited under a draft do not count against the new plan. An edit of the task after the start traces the model once more.
+## What the first fix broke
+
+An independent test found three regressions, all from rows that had changed while nothing was edited.
+
+- **Six more rows changed the plan.** So a new key for one site needed a copy to all, and copies on both sides of the start split the fleet.
+- **A sample that was not mounted wiped the scales,** and no site trained.
+- **Milder rows made it refuse any mend.** It now refuses only if `target_range` has changed, and otherwise warns.
+
+So the draft stays if the task, the settings, the parent and the release are the same, the planner agrees, and today's rows show nothing new. That is a memory of rows, with a threshold of half a spread.
+Rounding the scales would need no memory, but a column near a rounding step would still flip. Refusing to provision without rows would stop fleets whose rows never leave the sites.
+
+**Cost.** Before the start, an edit or clearly other rows change the plan, and every site then needs its new bundle before the start. If some get it later, the fleet is split until all have one plan. Bytes that a site sent while it waited under a draft do not count against the new plan. An edit of the task after the start traces the model once more.
 
 `ops/` outgrew its ceiling by about 100 lines. The list of fields and `modulefinder` went, but the comparison after the start and the question to the sites are new.
 

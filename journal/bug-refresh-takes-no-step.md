@@ -14,7 +14,7 @@ The same test found an older bug. Frozen copies were looked for after the parent
 | Option | Verdict |
 | --- | --- |
 | Let the loop take some steps, and throw them away | It would show all four, but only by watching the user's code, and a warm-up from a rate of 0 shows nothing |
-| Hold the statistics of all norms | Tried first. A second test found that a plain model then followed a drift of its readings badly |
+| Hold the statistics of all norms | Tried first. Under a drift it scored 91.6 for 91.8 in one run, but it changed models that had no bug |
 | Look for copies in the model as it is built | Tried first. torch builds a transformer's layers alike, so freezing some of them was refused |
 | Let every frozen copy follow its original | A teacher for distillation must not |
 | Refuse what is not stated, and hold the norms that are frozen or that `model.train()` leaves in eval mode | Chosen |

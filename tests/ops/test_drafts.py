@@ -87,6 +87,27 @@ def test_after_any_edits_the_bundles_are_those_of_a_first_provision(project, tmp
     assert len(seen) >= len(edited)
 
 
+@pytest.mark.parametrize("rows", ["have grown", "are gone"])
+def test_rows_that_show_nothing_new_change_no_plan(project, rows):
+    write(project, HEAT, FIRST | {"target_range": [0, 120]})
+    project.provision()
+    plan, path = project.bundle("north").plan, project.folder.parent / "rows.csv"
+    assert any(each.is_measured for each in plan.layout.scalings)
+    path.write_text(path.read_text() + "33,0.5,ok,57\n" * 3) if rows == "have grown" else path.unlink()
+    assert "The plan has changed" not in project.provision() and project.bundle("north").plan == plan
+
+
+def test_milder_rows_refuse_no_mend(project, pass_time):  # noqa: F811
+    write(project, HEAT, FIRST)
+    project.provision()
+    plan, path = project.bundle("north").plan, project.folder.parent / "rows.csv"
+    pass_time(3700)
+    path.write_text(path.read_text().replace("65535.000", "55"))
+    (task := project.folder / "task.py").write_text(task.read_text() + "# mended")
+    project.provision()
+    assert project.bundle("north").plan == plan
+
+
 def test_a_new_release_plans_anew_before_the_start(project, monkeypatch):
     with monkeypatch.context() as earlier_release:
         earlier_release.setattr("skerry.planning.gossip.MOST_ROUNDS", 7)

@@ -33,6 +33,10 @@ def last_label(project, name):
     return checkpoint and checkpoint.label
 
 
+def has_trained_on(label, task):
+    return label and label.task == task and label.steps > label.earlier_steps
+
+
 def excluded_at_the_finish(project):
     """`finish` goes by the steps that sites report, and a checkpoint can be ahead of those."""
     wait_until(lambda: any(project.status(name).get("trainer", {}).get("steps") for name in SITES), "reported steps")
@@ -132,6 +136,9 @@ def test_a_site_that_meets_far_targets_in_the_run_says_so_and_goes_on_once_the_l
         lambda: (label := last_label(project, "north")) and label.steps and not (label.behind or label.doubted), "steps"
     )
     assert project.bundle("north").plan == plan and last_label(project, "north").left_out == 20
+    mended = last_label(project, "north").task
+    for name in SITES:  # a trainer is ready on the old version too, until it has noticed the mend
+        wait_until(lambda name=name: has_trained_on(last_label(project, name), mended), "steps on the mended task")
     wait_until(lambda: all(project.status(name)["trainer"]["readiness"] == "ready" for name in SITES), "all verdicts")
     assert not excluded_at_the_finish(project)
 

@@ -129,7 +129,8 @@ def test_an_authority_from_before_the_run_takes_the_plan_from_a_sites_copy(proje
     assert project.bundle("north").plan == north.plan
 
 
-def test_a_begun_plan_does_not_depend_on_the_rows_that_can_be_read_today(project, pass_time):
+@pytest.mark.parametrize("waited_s", [0, 3700])
+def test_the_plan_does_not_depend_on_the_rows_that_can_be_read_today(project, pass_time, waited_s):
     sample = project.folder / "sample"
     sample.write_text("1")
     (project.folder / "task.py").write_text(TRACED_ON_ROWS.format(sample=str(sample)))
@@ -141,7 +142,7 @@ def test_a_begun_plan_does_not_depend_on_the_rows_that_can_be_read_today(project
     plan = project.bundle("north").plan
     assert any(scaling.given for scaling in plan.layout.scalings)
     sample.unlink()
-    pass_time(3700)
+    pass_time(waited_s)
     project.provision()
     assert project.bundle("north").plan == plan
 

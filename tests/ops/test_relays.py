@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from skerry.fleet.bundle import Bundle
 from skerry.fleet.overlay import OverlayTable
 from skerry.ops.overlay import Overlay
 from skerry.planning import planner
@@ -34,6 +35,8 @@ def test_a_run_that_already_has_two_relays_can_still_replace_a_machine(tmp_path,
     with monkeypatch.context() as earlier_release:
         earlier_release.setattr(planner, "check_one_relay", lambda _: None)
         skerry("provision", fleet, "--out", out)
+    start_s = Bundle.open(out / "observer").plan.start_unix_s
+    monkeypatch.setattr("time.time", lambda: start_s + 60)  # until then, it would be planned anew
     skerry("provision", fleet, "--out", out, "--replace", "site-2")
     assert len(json.loads((out / "relays/2/identity/nebula.yml").read_text())["pki"]["blocklist"]) == 1
 

@@ -138,6 +138,22 @@ def test_a_loss_that_sees_only_the_largest_unit_is_refused_and_trains_with_the_p
     assert worst_r2(shipped(*planned(**hooks, loss=of_errors(lambda out, y: loss(out / spreads, y / spreads))))) > 0.95
 
 
+def test_a_variational_model_trains_in_the_wrapper():
+    def variational(m, x):
+        return m.decode(m.encode(x.flatten(1))[:, :8]).view(-1, 2, 3)
+
+    def loss(model, batch):
+        mean, log_variance = model.model.encode(model.inputs(batch[0]).flatten(1)).chunk(2, 1)
+        rebuilt = model.model.decode(mean + torch.randn_like(mean) * (log_variance / 2).exp()).view(-1, 2, 3)
+        errors = (model.targets(rebuilt) - batch[1]) / SPREAD
+        return errors.square().mean() + 1e-3 * (mean.square() + log_variance.exp() - log_variance).mean()
+
+    def build_model():
+        return skerry.Standardized(Net(variational, encode=L(18, 16), decode=L(8, 6)), RANGES, RANGES)
+
+    assert worst_r2(shipped(*planned(build_model=build_model, loss=loss, CONTRACT=OTHER))) > 0.95
+
+
 @pytest.mark.parametrize("ranges", [3, RANGES], ids=["counts", "ranges"])
 @pytest.mark.parametrize(
     "hooks",
@@ -303,7 +319,9 @@ def test_the_sites_ranges_show_no_reading_and_pool_to_a_line_without_the_far_sit
     found = [ranges_in(mlp(), task.meaning, sampled(task.site_data(site)), 16) for site in SITES]
     assert found[1].features.ranges == tuple(wide := [(1, 15), (900, 1900), (676, 704)])
     ranges, far = pooled(found)
-    assert far == [0] and f"clamped(model, features={wide}, targets=[(" in line_for(ranges)
+    assert far == [0] and f"clamped(model, features={wide}, targets={[wide[0], (950, 1900), wide[2]]})" in line_for(
+        ranges
+    )
 
 
 def test_ranges_that_miss_most_of_a_column_are_refused_where_the_rows_can_be_read():

@@ -4,4 +4,6 @@ from tests.trainer.task import CONTRACT, build_model, build_optimizer, loss, row
 
 
 def site_data(site):
-    return rows(site.index, 4000 + 500 * site.index)
+    """Each site lacks a class, so no model is good unless both have taught it."""
+    features, labels = rows(site.index, 6000 + 500 * site.index)
+    return features[labels != site.index], labels[labels != site.index]

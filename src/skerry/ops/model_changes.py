@@ -1,4 +1,4 @@
-"""How today's task differs from the model that a plan holds, once that plan can no longer change. Imports torch."""
+"""How today's task differs from the model that a plan holds. Imports torch."""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -9,6 +9,8 @@ from torch import nn
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
+from skerry.formats.layout import Layout
+from skerry.formats.lineage import Form
 from skerry.formats.plan import Plan
 from skerry.formats.structure import Scaling
 from skerry.tasks.conversion import convert
@@ -18,6 +20,8 @@ from skerry.tasks.planned_scales import STALE
 from skerry.tasks.tracing.probe import difference
 from skerry.tasks.weights import with_stated
 from skerry.tensors.state import state_digest
+
+NEAR = 0.5  # of a spread: scales that differ by less train alike
 
 
 def model_differences(fleet: Fleet, plan: Plan, *, is_edited: bool) -> Iterator[str]:
@@ -78,11 +82,28 @@ def scale_differences(fleet: Fleet, plan: Plan) -> tuple[list[str], list[str]]:
     if not is_measured:
         return [], ["the scales of its new columns"] * (anew != planned)
     pairs = [(old, new) for old in planned for new in anew if old.name == new.name]
-    ratios = [(old, _spreads(old) / _spreads(new)) for old, new in pairs if old.is_measured and new.is_measured]
+    ratios = [(old, _scales(old)[1] / _scales(new)[1]) for old, new in pairs if old.is_measured and new.is_measured]
     if any(old.outputs and (ratio > STALE).any() for old, ratio in ratios):
         return ["the scale of the targets, which was measured on far larger ones"], []
     return [], ["its scales"] * any((np.maximum(ratio, 1 / ratio) > STALE).any() for _, ratio in ratios)
 
 
-def _spreads(scaling: Scaling) -> np.ndarray:
-    return np.array((scaling.planned or scaling.given or [[0.0], [1.0]])[1])
+def shows_more(today: Layout, planned: Layout) -> bool:
+    """Whether today's rows tell something that those of the plan did not, or call for clearly other scales."""
+    if today.plain != planned.plain or (planned.untraced and not today.untraced):
+        return True
+    new, old = today.form or Form(), planned.form or Form()
+    if new.predicts not in ("open", old.predicts) or new.names not in (None, old.names):
+        return True
+    known = {each.name: each for each in planned.scalings if each.is_measured}
+    for scaling in (each for each in today.scalings if each.is_measured):
+        if scaling.name not in known:
+            return True
+        (means, spreads), (old_means, old_spreads) = _scales(scaling), _scales(known[scaling.name])
+        if (np.hypot(means - old_means, spreads - old_spreads) > NEAR * np.minimum(spreads, old_spreads)).any():
+            return True
+    return False
+
+
+def _scales(scaling: Scaling) -> np.ndarray:
+    return np.array(scaling.planned or scaling.given or [[0.0], [1.0]])

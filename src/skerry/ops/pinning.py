@@ -1,4 +1,5 @@
-"""Which plan a fleet file stands for. Before the start, that is the plan that a first `provision` would make.
+"""Which plan a fleet file stands for. Before the start, that is the plan that a first `provision` would make,
+unless only the rows have changed a little.
 
 A run that has begun keeps its plan while the files ask for the same, even if today's planner would choose another, and
 whatever rows can be read here today.
@@ -99,6 +100,8 @@ def pinned(fleet: Fleet, observer: Path, inputs: Inputs | None = None) -> Record
         fleet = dataclasses.replace(fleet, run=fleet.run.model_copy(update={"start": start}))
     plan = make_plan(fleet, *describe_run(fleet))
     check_fleets_cuts(fleet)
+    if draft and _still_serves(fleet, draft, inputs, plan):
+        return draft
     # The clock here may be behind. An edit of the settings could be undone, but a new release or other rows cannot.
     is_replanned = known and plan != known[0].plan and not any(settings_differences(fleet, known[0]))
     if is_replanned and has_begun(known[0].plan, observer):
@@ -109,6 +112,17 @@ def pinned(fleet: Fleet, observer: Path, inputs: Inputs | None = None) -> Record
     if found and not last and plan != found.plan:
         log.warning("The plan in %s has changed, so every site needs its new bundle.", observer)
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
+
+
+def _still_serves(fleet: Fleet, draft: Record, inputs: Inputs | None, anew: Plan) -> bool:
+    """Whether only the rows have changed, and show nothing new. Logs grow, and a sample may be unmounted."""
+    from skerry.ops.model_changes import shows_more  # imports torch
+
+    if not (inputs and (old := draft.inputs) and old.has_task_of(inputs)) or any(settings_differences(fleet, draft)):
+        return False
+    if (old.release, old.parent) != (inputs.release, inputs.parent) or shows_more(anew.layout, draft.plan.layout):
+        return False
+    return make_plan(fleet, draft.plan.layout, draft.plan.initial_digest, draft.plan.parent) == draft.plan
 
 
 def _differences(
@@ -123,6 +137,8 @@ def _differences(
     edited = edited or [*model_differences(fleet, record.plan, is_edited=is_edited)]
     if is_edited and not edited:
         edited, scales = scale_differences(fleet, record.plan)
+        if not record.inputs or record.inputs.target_range == fleet.training.target_range:  # today's rows may be mild
+            edited, scales = [], edited + scales
         doubted += scales
     return list(dict.fromkeys(edited)), doubted
 

@@ -7,6 +7,7 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from importlib import metadata, resources
+from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -284,6 +285,7 @@ def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
         {site.name: site.data for site in fleet.everyone},
         parent,
         target_range=fleet.training.target_range,
+        release=version("skerry"),
     )
 
 

@@ -42,6 +42,7 @@ class Inputs(Struct, frozen=True):
     revision: int = 0  # these two are as in a bundle's `Settings`
     installed_task: str = ""
     loaded: list[str] = []  # those of `task_files` that the task has loaded without an import statement
+    release: str = ""  # that provisioned them. Recorded from 0.15.0 on
 
     def has_task_of(self, today: Self) -> bool:
         is_same = (self.installed_task, self.target_range) == (today.installed_task, today.target_range)
