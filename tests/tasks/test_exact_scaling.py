@@ -111,7 +111,9 @@ def test_the_gradient_is_the_plain_programs_times_one_constant_and_the_file_give
             weight.data = before + step * gradient / gradient.norm()
             ends.append(loss(plain_twin(task, model), doubled).item())
         weight.data = before
-        assert (ends[0] - ends[1]) / 0.004 / scale.constant == pytest.approx(float(gradient.norm()), rel=0.05, abs=2e-3)
+        is_apart = build in ("two heads", "wrapped") and weight in {*getattr(model, "model", model).b.parameters()}
+        constant = 1 if is_apart else scale.constant
+        assert (ends[0] - ends[1]) / 0.004 / constant == pytest.approx(float(gradient.norm()), rel=0.05, abs=2e-3)
 
 
 @pytest.mark.parametrize("spread", [1e-3, 600.0])

@@ -34,6 +34,7 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     for scaler in scalers:
         for layer in scaler.layers:
             scaler.attach(layer)
+    LossScale.of(model).heads.attach(model)
     return model
 
 

@@ -25,7 +25,10 @@ FAR_OUT = 1e9
 
 def constant_of(model: nn.Module, objective: Objective, batch: Any) -> float | None:
     """By which the loss's gradient is larger than a plain one on standardised targets. None if it cannot be tried."""
-    return float(f"{sum(float(each.sum()) for each in slopes_of(model, objective, batch).values()):.3g}") or None
+    slopes = slopes_of(model, objective, batch)
+    if LossScale.of(model).heads.are_apart:  # then the other heads' slopes reach no weight that is divided
+        slopes = {scaler: each for scaler, each in slopes.items() if not is_identity(scaler.values.numpy())}
+    return float(f"{sum(float(each.sum()) for each in slopes.values()):.3g}") or None
 
 
 def slopes_of(model: nn.Module, objective: Objective, batch: Any) -> dict[OutputScaler, Tensor]:

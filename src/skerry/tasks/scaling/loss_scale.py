@@ -1,15 +1,18 @@
 """The one constant by which a loss's whole gradient is divided. See journal/one-constant.md.
 
 Raw targets make a gradient larger or smaller than standardised ones would, which matters to SGD and to weight decay.
-The constant takes that out, and treats all terms, outputs and weights alike.
+The constant takes that out, and treats all terms alike. A weight that only feeds another head meets no raw target, and
+keeps the gradient that the plain program gives it.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import torch
 from torch import Tensor, nn
 
+from skerry.tasks.scaling.heads import Heads
 from skerry.tasks.scaling.last_layers import spreads_written, writers
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tensors.scales import is_identity
@@ -22,6 +25,7 @@ class LossScale:
     def __init__(self, scalers: Sequence[OutputScaler]) -> None:
         self._scalers, self._by_shape = scalers, dict[torch.Size, Tensor]()
         self._in_loop = self._in_spreads = False
+        self.heads = Heads(scalers)
 
     @staticmethod
     def of(model: nn.Module) -> "LossScale":
@@ -51,19 +55,23 @@ class LossScale:
 
     def divided(self, loss: Tensor) -> Tensor:
         """With the same value."""
-        return loss if self._in_loop else with_gradient_times(loss, 1 / self.constant)
+        if self._in_loop:
+            return loss
+        self.heads.multiply_others(loss, constant := self.constant)
+        return with_gradient_times(loss, 1 / constant)
 
     @contextmanager
     def in_loop(self, model: nn.Module, constant: float | None) -> Iterator[None]:
         """A user's loop calls `backward` itself, so meanwhile the gradient is divided as it reaches the weights."""
         constant = constant or self.constant
 
-        def divide(gradient: Tensor) -> Tensor:
-            return gradient if torch.is_grad_enabled() else gradient / constant  # a loss may go on computing with it
+        def divide(weight: Tensor, gradient: Tensor) -> Tensor:
+            is_kept = torch.is_grad_enabled() or self.heads.is_other(weight)  # a loss may go on computing with it
+            return gradient if is_kept else gradient / constant
 
         with ExitStack() as hooks:
             for weight in (each for each in model.parameters() if each.requires_grad) if constant != 1 else ():
-                hooks.enter_context(weight.register_hook(divide))  # type: ignore[no-untyped-call]
+                hooks.enter_context(weight.register_hook(partial(divide, weight)))  # type: ignore[no-untyped-call]
             hooks.callback(setattr, self, "_in_loop", False)
             self._in_loop = True
             yield
@@ -88,6 +96,7 @@ class LossScale:
             with torch.inference_mode(False):
                 sizes = spreads_written(self._scalers, writers(model, self._scalers, run)[0], outputs)
                 self._by_shape[shape] = sizes[0].clone()
+        self.heads.note(outputs, are_targets=True)  # all are about to get the usual spread
         usual = self.spread
         spreads, targets = self._by_shape[shape].to(outputs.device), targets.reshape(outputs.shape)
         value = loss(outputs * (usual / spreads), targets * (usual / spreads))
