@@ -373,6 +373,22 @@ def test_a_rare_row_of_zeros_is_named():
     assert scalers_of(model)[0].has_met_far()
 
 
+@pytest.mark.parametrize("cell", [partial(nn.GRUCell, 2, 8), partial(L, 2, 8)], ids=["a cell", "a plain layer"])
+def test_the_padding_that_a_layer_reads_step_by_step_sets_no_scale_and_is_not_far(cell):
+    def windows(site):
+        z = torch.randn(2000, 4, 2, generator=torch.Generator().manual_seed(site.index))
+        is_real = torch.arange(4) >= torch.arange(2000)[:, None] % 3
+        return (torch.tensor([690, 50]) + torch.tensor([6, 0.03]) * z) * is_real[..., None], z[:, -1, 1:]
+
+    def forward(m, x):
+        return m.head(sum(m.cell(step) * step.any(1, keepdim=True) for step in x.unbind(1)))
+
+    task, model = planned(build_model=lambda: Net(forward, cell=cell(), head=L(8, 1)), site_data=windows)
+    assert not site_refusal(model, task.meaning, sampled(task.site_data(SITES[0])), "a")
+    model(windows(SITES[0])[0])
+    assert scalers_of(model)[0].values[1, 1] < 1 and not scalers_of(model)[0].has_met_far()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken for padding")
 def test_a_windows_steps_of_zeros_are_readings():
     def windows(seed):

@@ -112,7 +112,7 @@ class Intake:
             yield
             return
         self._had_trained |= not self._watched_rows and self._trainee.steps > 0
-        with self._inputs.recording(rows_in(batch)), eagerly():
+        with self._inputs.recording(batch), eagerly():
             yield
         self._watched_rows += rows_in(batch)
         if self._watched_rows >= WATCHED_ROWS:

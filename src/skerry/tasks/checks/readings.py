@@ -66,6 +66,7 @@ def range_problem(met: Met, *, counts_spikes: bool = False) -> str | None:
             return f"{_name(place, column)} is over {SMALLER_UNIT:g} times smaller than its range"
         if counts_spikes and isinstance(place, InputScaler):
             is_blank = ~np.nan_to_num(rows).any(1, keepdims=True) & (rows.shape[1] > 1)  # other zeros may be masks
+            is_blank &= not place.reads_steps
             for column in np.flatnonzero(_are_many((distances > SPIKE_SPREADS) & ((rows != 0) | is_blank)))[:1]:
                 return f"{_name(place, column)} has far values, which nothing in the model clamps"
     return None

@@ -77,7 +77,7 @@ def met_in(model: nn.Module, objective: Objective, batches: Sequence[Any]) -> Me
             for scaler, rows in _wanted(model, objective, batches):
                 found.rows[scaler].append(rows)
         for batch in batches if found.places else ():
-            with tolerated(), found.recording(nested.rows_in(batch), ends_the_pass=True):
+            with tolerated(), found.recording(batch, ends_the_pass=True):
                 objective.loss(model, batch)
     return found.met
 
@@ -94,8 +94,9 @@ class Inputs:
     def met(self) -> Met:
         return {place: np.concatenate(rows) for place, rows in self.rows.items()}
 
-    def recording(self, batch_rows: int, *, ends_the_pass: bool = False) -> AbstractContextManager[None]:
-        waiting = set(self.places)
+    def recording(self, batch: Any, *, ends_the_pass: bool = False) -> AbstractContextManager[None]:
+        waiting, batch_rows = set(self.places), nested.rows_in(batch)
+        has_windows = any(each.ndim > 2 for each in floats_in(batch))
 
         def see(layer: nn.Module, values: Tensor) -> None:
             if (place := self.places.get(layer)) is None:  # a loop has copied the model with its hooks
@@ -103,7 +104,10 @@ class Inputs:
             size, learned = (
                 (place.limits.shape[1], ()) if isinstance(place, Clamp) else (place.scaling.size, place.scaling.learned)
             )
-            is_table = values.shape[:-1] == (batch_rows,)
+            is_table = values.shape[:-1] == (batch_rows,) and not has_windows
+            if isinstance(place, InputScaler):
+                place.reads_steps |= has_windows
+                is_table &= not place.reads_steps
             self.rows[place].append(rows := as_rows(values, channel_axis(layer), size, has_padding=not is_table))
             for start, end in learned:
                 rows[:, start:end] = np.nan

@@ -70,6 +70,10 @@ class Scaler:
 
 
 class InputScaler(Scaler):
+    def __init__(self, scaling: Scaling, model: nn.Module) -> None:
+        super().__init__(scaling, model)
+        self.reads_steps = isinstance(self.layer, nn.RNNCellBase)  # of windows, so that a row of zeros is padding
+
     def attach(self, module: nn.Module) -> None:
         module.register_forward_pre_hook(self._before, with_kwargs=True)
         self._shrunk_away: Tensor | None = None  # of the input that the layer is reading
@@ -89,7 +93,8 @@ class InputScaler(Scaler):
             self.refresh(raw.device)
             if torch.is_grad_enabled() and self.scaling.size in (1, raw.shape[axis]):  # a 0 may be a mask
                 rows = raw.detach().movedim(axis, -1).reshape(-1, raw.shape[axis])
-                counts = (rows != 0) | (~rows.any(1, keepdim=True) & (raw.ndim == 2 and raw.shape[1] > 1))
+                is_table = raw.ndim == 2 and raw.shape[1] > 1 and not self.reads_steps
+                counts = (rows != 0) | (~rows.any(1, keepdim=True) & is_table)
                 far = (((rows - self._means).abs() > SPIKE_SPREADS * self._spreads) & counts).any(0)
                 self._far = far if self._far is None else far | self._far.to(far.device)
         if self._is_identity:
