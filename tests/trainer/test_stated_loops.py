@@ -1,5 +1,6 @@
 """A loop's rows are its loader's dataset, and its loss is the task's or the one that it states."""
 
+import re
 import shutil
 
 import pytest
@@ -274,6 +275,27 @@ def test_a_loop_that_descends_the_tasks_loss_passes_a_check_that_changes_no_weig
 def test_a_squared_error_by_hand_that_would_lose_the_small_targets_is_refused(lone, align):
     with pytest.raises(BadInput, match=r"another loss than the task's.*run.loss\(batch\)"):
         train(lone(RAW_QUANTITIES, align=align), backward=by(lambda model, batch: mse_loss(model(batch[0]), batch[1])))
+
+
+def noised(loss, spreads=1.0):
+    return lambda model, batch: loss(model(batch[0] + torch.randn_like(batch[0])) / spreads, batch[1] / spreads)
+
+
+@pytest.mark.parametrize("align", [True, False])
+def test_a_loop_that_differs_on_purpose_may_not_lose_the_small_targets(lone, align):
+    with pytest.raises(BadInput, match="all but ignores some") as refusal:
+        train(site := lone(RAW_QUANTITIES, align=align), backward=by(noised(mse_loss)), loss="task")
+    loss = noised(mse_loss, eval(re.search(r"torch.tensor\(.*?\)", str(refusal.value))[0]))
+    site.wipe()
+    train(site, backward=by(loss), loss=loss)
+
+
+def test_a_loop_that_differs_on_purpose_must_keep_the_size_of_the_tasks_loss(lone):
+    train(site := lone(EVEN_QUANTITIES), backward=by(noised(mse_loss)), loss="task")
+    assert not site.statuses[-1].problem
+    site.wipe()
+    with pytest.raises(BadInput, match="of another size"):
+        train(site, backward=by(noised(l1_loss)), loss="task")
 
 
 def test_a_loop_must_train_the_model_with_its_clamp(lone, monkeypatch):

@@ -5,6 +5,7 @@ on a private copy of the model. So a scaler, a sum in place of a mean, or a shar
 An untrained model has much the same gradient under many losses, so the check is repeated as the model learns.
 
 With raw targets the size matters too, with or without passes, since the task's loss sets the constant of the loop's.
+Of a loop that differs on purpose, only that size is checked, and that it drops no target for its small unit.
 """
 
 import copy
@@ -19,6 +20,8 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.devices import device_of, is_device_error, tolerated
+from skerry.tasks.checks.units import WIDER
+from skerry.tasks.conversion import scalers_of
 from skerry.tasks.failures import UnfitTraining, describe_error
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tasks.objective import Loss
@@ -44,6 +47,10 @@ OTHER_SIZE = (
     "The targets are in raw units, in which the loop's loss is of another size than the task's. So that skerry can "
     "allow for that, give skerry.join the loop's loss as loss=a_function_of_model_and_batch."
 )
+LOSES_A_TARGET = (
+    "The targets have unlike units, so the loop's loss all but ignores some. Use run.loss(batch) in the loop, or have "
+    "its loss divide both the outputs and the targets by torch.tensor([{}]), and give it to skerry.join as loss=."
+)
 UNCHECKED = f"skerry could not check that the loop descends the task's loss, which the passes will use. {_UPGRADE}"
 
 Gradients = dict[str, Tensor]
@@ -58,10 +65,12 @@ class LossCheck:
         on_problem: Callable[[str], None],
         *,
         aligns: bool = True,
+        may_differ: bool = False,
     ) -> None:
         self._model, self._twin, self._loss, self._on_problem = model, twin, loss, on_problem
         self._batches, self._due, self._tries, self._differing = 0, float(FIRST_CHECKED), 0, 0
         self._found, self._is_strict = DIFFERS, aligns or LossScale.of(model).are_uneven  # or a target may be lost
+        self._is_strict &= not may_differ
 
     @contextmanager
     def around(self, batch: Any, steps: int) -> Iterator[None]:
@@ -101,7 +110,7 @@ class LossCheck:
 
     def _warn(self, problem: str) -> None:
         self._due = float("inf")
-        if self._is_strict or problem == OTHER_SIZE:
+        if self._is_strict or problem not in (DIFFERS, UNCHECKED):
             self._on_problem(problem)
             warnings.warn(problem, stacklevel=1)
 
@@ -150,6 +159,9 @@ class LossCheck:
                 return not self._is_strict
             weights = dict(twin.named_parameters())
             theirs = {name: grad.to_dense().cpu() for name in found if (grad := weights[name].grad) is not None}
+            if not self._is_strict and (spreads := _lost_among(twin, found, theirs)):
+                self._found = LOSES_A_TARGET.format(", ".join(f"{each:.3g}" for each in spreads))
+                return False
             if not self._is_strict or _are_parallel(found, theirs):
                 self._found = OTHER_SIZE
                 return not _is_in_other_units(_length(found), _length(theirs), LossScale.of(twin).spread)
@@ -164,6 +176,20 @@ def _is_in_other_units(ours: float, theirs: float, spread: float) -> bool:
     """Whether the two lengths are nearer to differing by the targets' spread than to being alike."""
     power = math.log(theirs / ours, spread) if 0 < theirs < math.inf and max(spread, 1 / spread) > RAW else 0
     return power > 0.5 and max(theirs / ours, ours / theirs) > RAW
+
+
+def _lost_among(model: nn.Module, ours: Gradients, theirs: Gradients) -> list[float]:
+    """The targets' spreads, if the loop pulls far less than the task at the unit of one that is in a smaller unit."""
+    shares, spreads = list[float](), list[float]()
+    for scaler in (each for each in scalers_of(model) if each.scaling.outputs):
+        if (name := scaler.scaling.weights[0][0]) in theirs and len(theirs[name]) == scaler.scaling.size:
+            for one, other, spread in zip(ours[name], theirs[name], scaler.values[1].tolist(), strict=True):
+                if one.any() and other.any():
+                    shares.append(float(one.double().norm() / other.double().norm()))
+                    spreads.append(spread)
+    pairs = [*zip(shares, spreads, strict=True)]
+    most, its_spread = max(pairs, default=(0.0, 0.0))
+    return spreads if any(RAW * share < most and WIDER * spread < its_spread for share, spread in pairs) else []
 
 
 def _are_parallel(ours: Gradients, theirs: Gradients) -> bool:

@@ -75,6 +75,10 @@ class OwnLoop:
     def states_its_loss(self) -> bool:
         return self._stated_loss is not None
 
+    @property
+    def differs_on_purpose(self) -> bool:
+        return self._stated_loss == "task"
+
     @cached_property
     def task(self) -> Task:
         """With the loop's loss in place of its own."""

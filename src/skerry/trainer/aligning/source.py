@@ -39,11 +39,13 @@ class GradientSource:
             self._reporter.doubt = gradients.doubt
 
     def check_loss(self, on_problem: Callable[[str], None]) -> None:
-        """From now on, unless the loop has stated its loss, or neither passes nor raw targets depend on it."""
-        matters = (aligns := bool(self._bundle.plan.align)) or LossScale.of(self._trainee.model).is_needed
-        if (loop := self.loop) and not (loop.states_its_loss or self._check) and matters:
-            twin = partial(private_model, self._bundle, loop.task, self._trainee.model)
-            self._check = LossCheck(self._trainee.model, twin, loop.loss, on_problem, aligns=aligns)
+        """From now on, unless the loop has given its loss, or neither passes nor raw targets depend on it."""
+        if not (loop := self.loop) or self._check or (loop.states_its_loss and not loop.differs_on_purpose):
+            return
+        aligns, may_differ = bool(self._bundle.plan.align), loop.differs_on_purpose
+        if (aligns and not may_differ) or LossScale.of(self._trainee.model).is_needed:
+            twin = partial(private_model, self._bundle, loop.task, model := self._trainee.model)
+            self._check = LossCheck(model, twin, loop.loss, on_problem, aligns=aligns, may_differ=may_differ)
 
     def batches(self, loader: Any) -> Iterator[Any]:
         """Those to train on."""
