@@ -283,8 +283,9 @@ def noised(loss, spreads=1.0):
 
 @pytest.mark.parametrize("align", [True, False])
 def test_a_loop_that_differs_on_purpose_may_not_lose_the_small_targets(lone, align):
+    site = lone(RAW_QUANTITIES, "import skerry\nCONTRACT = skerry.Contract(skerry.Quantities())", align=align)
     with pytest.raises(BadInput, match="all but ignores some") as refusal:
-        train(site := lone(RAW_QUANTITIES, align=align), backward=by(noised(mse_loss)), loss="task")
+        train(site, backward=by(noised(mse_loss)), loss="task")
     loss = noised(mse_loss, eval(re.search(r"torch.tensor\(.*?\)", str(refusal.value))[0]))
     site.wipe()
     train(site, backward=by(loss), loss=loss)
