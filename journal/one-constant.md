@@ -1,7 +1,7 @@
 # Raw targets change a gradient by one constant
 
 **Decision:** skerry never touches a part of a gradient. It divides all of it by one constant: at the loss where skerry calls
-`backward`, and at the weights where a user's loop does.
+`backward`, and at the weights where a user's loop does. Weights that [only feed another head](bug-second-head-starved.md) are not divided.
 
 ## The problem
 
