@@ -57,3 +57,15 @@ def test_a_sum_takes_the_same_step_on_raw_targets_as_on_standard_ones():
         return float(torch.cat([each.grad.flatten() for each in model.parameters()]).norm())
 
     assert length(200) > length(1) / 3
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="the part meets the far values before the clamp does")
+def test_the_printed_clamp_is_accepted_when_the_loss_also_calls_a_part():
+    def data(site):
+        x, y = rows(site.index, 0, 1)
+        return (1000 + 10 * x).index_put((torch.arange(0, 2000, 40), torch.tensor(2)), torch.tensor(-9999.0)), y
+
+    def loss(model, batch):
+        return 0.01 * model[0](batch[0]).square().mean() + F.mse_loss(model(batch[0]), batch[1])
+
+    planned(**mended(build_model=mlp, site_data=data, loss=loss))
