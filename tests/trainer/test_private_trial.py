@@ -86,3 +86,32 @@ def test_a_site_that_has_failed_is_tried_again_from_a_later_model(tmp_path):
     assert not trial.clears(UNRELATED, 48)
     bias += 1000
     assert [trial.clears(UNRELATED, 48) for _ in range(8)] == [False] * 6 + [True] * 2
+
+
+EVENTS = """
+import torch
+from torch import nn
+
+def build_model():
+    return nn.Sequential(nn.Linear(16, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 6))
+
+def site_data(site):
+    random = torch.Generator().manual_seed(site.index)
+    events = 6000 // {burst}
+    features, labels = torch.randn(events, 16, generator=random), torch.randint(6, (events,), generator=random)
+    features = features.repeat_interleave({burst}, 0)
+    return features + 0.1 * torch.randn(features.shape, generator=random), labels.repeat_interleave({burst})
+"""
+
+
+@pytest.mark.parametrize("burst", [1, 3, 12])
+def test_random_labels_of_events_clear_nobody(tmp_path, burst):
+    (path := tmp_path / "events.py").write_text(EVENTS.format(burst=burst))
+    assert not PrivateTrial(gradients_of(str(path))).clears(UNRELATED, 48)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the standard error counts near copies as separate rows")
+def test_random_labels_of_long_events_clear_nobody(tmp_path):
+    for seed in range(1, 9):
+        (path := tmp_path / f"events_{seed}.py").write_text(EVENTS.format(burst=24).replace("site.index", str(seed)))
+        assert not PrivateTrial(gradients_of(str(path))).clears(UNRELATED, 48)

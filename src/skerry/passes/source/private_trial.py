@@ -79,17 +79,22 @@ class PrivateTrial:
 
 
 def _split(gradients: TaskGradients, chances: Tensor | None, random: np.random.Generator) -> tuple[Tensor, Tensor]:
-    """Each row's chance to train, and to be tested. Classes count alike, or a rare fault would hardly be drawn."""
+    """Each row's chance to train, and to be tested. Classes count alike, or a rare fault would hardly be drawn.
+
+    The first rows of each class are tested. Neighbours may be near copies, so a random split would test what it trains.
+    """
     count = row_count(gradients.training_rows)
     shares = None if chances is None else (chances.double() / chances.double().sum()).numpy()
-    pool = random.permutation(np.unique(random.choice(count, min(POOL_ROWS, 4 * count), p=shares)))
-    worths, cut = torch.ones(len(pool)), round(TESTED_SHARE * len(pool))
+    pool = torch.from_numpy(np.unique(random.choice(count, min(POOL_ROWS, 4 * count), p=shares)))
+    labels = torch.ones_like(pool)
     with tolerated():  # a row may have many labels
         if gradients.objective.kind == "classes":
-            labels = labels_of(Subset(gradients.training_rows, pool.tolist()), gradients.objective) + 1
-            worths = (labels > 0) / labels.bincount()[labels]
+            labels = labels_of(Subset(gradients.training_rows, pool.tolist()), gradients.objective).long() + 1
     trained, tested = torch.zeros(2, count)
-    trained[pool[cut:]], tested[pool[:cut]] = worths[cut:], worths[:cut]
+    for label in set(labels.tolist()) - {0}:
+        rows = pool[labels == label]
+        cut = round(TESTED_SHARE * len(rows))
+        trained[rows[cut:]] = tested[rows[:cut]] = 1 / len(rows)
     return trained, tested
 
 
