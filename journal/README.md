@@ -782,3 +782,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [The wrong sites were excluded](bug-150-wrong-sites-excluded.md)
 - [A site that had lost its disk was awaited, and refused the parent](bug-151-awaited-site-refused-the-parent.md)
 - [Real learning on virtual time](learning-on-virtual-time.md)
+- [A loop with `loss="task"` lost the target in the smaller unit](bug-loss-task-lost-a-target.md)
+- [Padding that a cell read step by step set the scales](bug-padding-read-by-a-cell.md)
+- [The one constant stopped a second head from learning](bug-second-head-starved.md)
