@@ -116,11 +116,13 @@ def pinned(fleet: Fleet, observer: Path, inputs: Inputs | None = None) -> Record
 
 def _still_serves(fleet: Fleet, draft: Record, inputs: Inputs | None, anew: Plan) -> bool:
     """Whether only the rows have changed, and show nothing new. Logs grow, and a sample may be unmounted."""
-    from skerry.ops.model_changes import shows_more  # imports torch
+    from skerry.ops.model_changes import model_differences, shows_more  # imports torch
 
     if not (inputs and (old := draft.inputs) and old.has_task_of(inputs)) or any(settings_differences(fleet, draft)):
         return False
     if (old.release, old.parent) != (inputs.release, inputs.parent) or shows_more(anew.layout, draft.plan.layout):
+        return False
+    if any(model_differences(fleet, draft.plan, is_edited=False)):
         return False
     return make_plan(fleet, draft.plan.layout, draft.plan.initial_digest, draft.plan.parent) == draft.plan
 
