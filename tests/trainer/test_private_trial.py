@@ -115,3 +115,24 @@ def test_random_labels_of_long_events_clear_nobody(tmp_path):
     for seed in range(1, 9):
         (path := tmp_path / f"events_{seed}.py").write_text(EVENTS.format(burst=24).replace("site.index", str(seed)))
         assert not PrivateTrial(gradients_of(str(path))).clears(UNRELATED, 48)
+
+
+IDLE = """
+import torch
+from torch import nn
+
+def build_model():
+    return nn.Sequential(nn.Linear(16, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 1))
+
+def site_data(site):
+    x = torch.randn(4000, 16, generator=torch.Generator().manual_seed(1))
+    y = x[:, 2:3] * x[:, 3:4]
+    x[{idle}, 5], y[{idle}] = -3, 0
+    return x, y
+"""
+
+
+@pytest.mark.parametrize("idle", [":1100", "-1100:"], ids=["first", "last"])
+def test_a_sound_site_is_cleared_whenever_its_machine_was_idle(tmp_path, idle):
+    (path := tmp_path / "idle.py").write_text(IDLE.format(idle=idle))
+    assert PrivateTrial(gradients_of(str(path))).clears(UNRELATED, 48)
