@@ -299,6 +299,38 @@ def test_a_loop_that_differs_on_purpose_must_keep_the_size_of_the_tasks_loss(lon
         train(site, backward=by(noised(l1_loss)), loss="task")
 
 
+WRAPPED = """
+import skerry
+plain = build_model
+def build_model():
+    return skerry.Standardized(plain(), [(660, 720)] * 4, [(0, 12000), (0, 400), (0, 0.8)])
+"""
+
+
+@pytest.mark.parametrize("states_loss", [False, True])
+def test_a_loop_trains_a_model_with_stated_ranges(lone, states_loss):
+    def loss(model, batch):
+        return mse_loss(model(batch[0]) / (spreads := torch.tensor([1500, 50, 0.1])), batch[1] / spreads)
+
+    site, options = lone(RAW_QUANTITIES, WRAPPED), {"loss": loss} if states_loss else {}
+    run, _ = train(site, backward=lambda run, _, batch: run.loss(batch).backward(), **options)
+    assert run.steps >= 49 and not site.statuses[-1].problem
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the wrapper's scales belong to no trained layer")
+def test_a_wrapped_loop_that_differs_on_purpose_may_not_lose_the_small_targets(lone):
+    with pytest.raises(BadInput, match="all but ignores some"):
+        train(lone(RAW_QUANTITIES, WRAPPED), backward=by(noised(mse_loss)), loss="task")
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="a large factor looks like another unit")
+@pytest.mark.parametrize(("unit", "factor"), [(0.01, 65536), (200, 1 / 32)], ids=["a scaler", "accumulation"])
+def test_a_factor_on_the_tasks_own_loss_is_not_taken_for_another_unit(lone, unit, factor):
+    site = lone(f"x, {unit} * (4 + x[:, :3])")
+    train(site, backward=lambda run, _, batch: (factor * run.loss(batch)).backward())
+    assert not site.statuses[-1].problem
+
+
 def test_a_loop_must_train_the_model_with_its_clamp(lone, monkeypatch):
     site = lone(more="import skerry\nplain = build_model\ndef build_model(): return skerry.clamped(plain(), [(-4, 4)])")
     with pytest.raises(BadInput, match="would miss the clamp"):

@@ -21,6 +21,7 @@ from skerry.tasks.objective import Objective
 from skerry.tasks.ranges.measuring import Inputs, sampled
 from skerry.tasks.ranges.slopes import constant_of
 from skerry.tasks.scaling.loss_scale import LossScale
+from skerry.tasks.scaling.standardized import Units
 from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import eagerly, random_state_kept
 from skerry.trainer.kept_files import kept_path
@@ -66,6 +67,8 @@ class Intake:
         twin = private_model(self._bundle, task, live)
         for ours, theirs in zip(scalers_of(twin), scalers_of(live), strict=True) if twin is not None else ():
             ours.values.copy_(theirs.values)
+            if isinstance(ours.layer, Units):  # a new one holds its stated ranges, and would apply them a second time
+                ours.layer.load_state_dict(theirs.layer.state_dict())
         with random_state_kept():
             sample = sampled(data)
             if aligns and twin is not None:

@@ -1,7 +1,7 @@
 """Checks that a loop which states no loss descends the task's, since the passes will. It can only refuse or warn.
 
 It compares the directions of two gradients for the same batch, weights and random numbers: the loop's, and the task's
-on a private copy of the model. So a scaler, a sum in place of a mean, or a share for accumulation makes no difference.
+on a private copy of the model. A scaler, a sum in place of a mean, or a share for accumulation leaves them alike.
 An untrained model has much the same gradient under many losses, so the check is repeated as the model learns.
 
 With raw targets the size matters too, with or without passes, since the task's loss sets the constant of the loop's.
