@@ -785,3 +785,6 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A loop with `loss="task"` lost the target in the smaller unit](bug-loss-task-lost-a-target.md)
 - [Padding that a cell read step by step set the scales](bug-padding-read-by-a-cell.md)
 - [The one constant stopped a second head from learning](bug-second-head-starved.md)
+- [A draft was kept although its initial weights had changed](bug-draft-kept-old-weights.md)
+- [A factor on a loop's loss is taken for another unit](bug-factor-taken-for-a-unit.md)
+- [A loop was refused if its model had stated ranges](bug-stated-ranges-applied-twice.md)

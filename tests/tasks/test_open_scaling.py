@@ -5,7 +5,9 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
+import skerry
 from skerry.errors import BadInput
+from skerry.tasks.conversion import scalers_of
 from tests.tasks.test_exact_scaling import r2
 from tests.tasks.test_ranges import mended, planned, shipped
 from tests.tasks.test_tracing import Net
@@ -69,3 +71,45 @@ def test_the_printed_clamp_is_accepted_when_the_loss_also_calls_a_part():
         return 0.01 * model[0](batch[0]).square().mean() + F.mse_loss(model(batch[0]), batch[1])
 
     planned(**mended(build_model=mlp, site_data=data, loss=loss))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it feeds no last layer, so its gradient is divided")
+def test_a_learned_weight_of_a_term_gets_the_plain_programs_gradient():
+    def build():
+        model = Net(lambda m, x: m.net(x), net=mlp())
+        model.log_weight = nn.Parameter(torch.zeros(()))
+        return model
+
+    def loss(model, batch):
+        return F.mse_loss(model(batch[0]), batch[1]) + (model.log_weight - 1).square()
+
+    task, model = planned(build_model=build, site_data=lambda site: rows(site.index), loss=loss)
+    task.meaning.loss(model, rows(0)).backward()
+    assert float(model.log_weight.grad) == pytest.approx(-2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrapper's outputs show which head is which")
+def test_a_wrapped_second_head_that_the_loss_calls_gets_the_plain_programs_gradient():
+    def build():
+        return skerry.Standardized(Net(lambda m, x: m.a(x), a=mlp(), b=L(3, 1)), targets=[(100, 700)])
+
+    def loss(model, batch):
+        return F.mse_loss(model(batch[0]), batch[1]) + model.model.b(model.inputs(batch[0])).mean()
+
+    task, model = planned(build_model=build, site_data=lambda site: rows(site.index), loss=loss)
+    task.meaning.loss(model, rows(0)).backward()
+    assert float(model.model.b.bias.grad) == pytest.approx(1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flat windows pass for a table")
+def test_the_padding_of_flat_windows_sets_no_scale():
+    def windows(site):
+        z = torch.randn(2000, 4, 2, generator=torch.Generator().manual_seed(site.index))
+        is_real = torch.arange(4) >= torch.arange(2000)[:, None] % 3
+        return ((torch.tensor([690, 50]) + torch.tensor([6, 0.03]) * z) * is_real[..., None]).flatten(1), z[:, -1, 1:]
+
+    def forward(m, x):
+        return m.head(sum(m.cell(step) * step.any(1, keepdim=True) for step in x.split(2, 1)))
+
+    _, model = planned(build_model=lambda: Net(forward, cell=L(2, 8), head=L(8, 1)), site_data=windows)
+    assert scalers_of(model)[0].values[1, 1] < 1
