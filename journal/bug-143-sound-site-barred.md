@@ -16,7 +16,8 @@ That had to happen in the first 15% of the fleet's passes. After that the site g
 Both cases now score 96.6 and 95.8 on real nodes.
 
 **What failed.** The first trial split the rows at random. A tester's site had shuffled labels and several nearly equal rows for each event, so the trial tested copies of what it had trained on, and cleared the site.
-Testing the first quarter of each class then failed a sound site whose machine had been idle at first. Each trial now tests one stretch of each class, from a random start.
+It now tests the first quarter of each class, which fails a sound site whose machine was idle at first. That has a strict xfail.
+A stretch from a random start mended that, but was undone: on eight real nodes the site with shuffled labels was then never left out, in both of two runs.
 
 **Tests.** `tests/trainer/test_private_trial.py`, and `test_a_barred_site_is_unheard_but_never_makes_the_average_ship`.
 
@@ -26,4 +27,4 @@ One truly bad site among fewer than ten now fails `verify`. So do 5% of the weig
 
 **What stays.** A site with another sign or unit gets no trial, since it can learn those rows whether they are sound or not. It is measured anew at each model, and spared if the mean of a feature sets it apart.
 A site whose rows are too few or too hard for its trial can still be barred. Within `may_miss`, `verify` only names it.
-The standard error still counts near copies as separate rows. With the first quarter tested, sites with random labels were cleared in 0 of 6 seeds at 3 rows to an event, 1 of 6 at 12, and 3 of 8 at 24. An error taken over blocks of neighbouring rows should end that.
+The standard error still counts near copies as separate rows. Sites with random labels were cleared in 0 of 6 seeds at 3 rows to an event, 1 of 6 at 12, and 3 of 8 at 24. An error taken over blocks of neighbouring rows should end that.

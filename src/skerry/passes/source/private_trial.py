@@ -81,7 +81,7 @@ class PrivateTrial:
 def _split(gradients: TaskGradients, chances: Tensor | None, random: np.random.Generator) -> tuple[Tensor, Tensor]:
     """Each row's chance to train, and to be tested. Classes count alike, or a rare fault would hardly be drawn.
 
-    One stretch of each class is tested, since neighbours may be near copies. Each trial draws another.
+    The first rows of each class are tested. Neighbours may be near copies, so a random split would test what it trains.
     """
     count = row_count(gradients.training_rows)
     shares = None if chances is None else (chances.double() / chances.double().sum()).numpy()
@@ -91,10 +91,8 @@ def _split(gradients: TaskGradients, chances: Tensor | None, random: np.random.G
         if gradients.objective.kind == "classes":
             labels = labels_of(Subset(gradients.training_rows, pool.tolist()), gradients.objective).long() + 1
     trained, tested = torch.zeros(2, count)
-    start = random.random()
     for label in set(labels.tolist()) - {0}:
         rows = pool[labels == label]
-        rows = rows.roll(-int(start * len(rows)))
         cut = round(TESTED_SHARE * len(rows))
         trained[rows[cut:]] = tested[rows[:cut]] = 1 / len(rows)
     return trained, tested
