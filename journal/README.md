@@ -788,3 +788,4 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [A draft was kept although its initial weights had changed](bug-draft-kept-old-weights.md)
 - [A factor on a loop's loss is taken for another unit](bug-factor-taken-for-a-unit.md)
 - [A loop was refused if its model had stated ranges](bug-stated-ranges-applied-twice.md)
+- [The browser test of a real fleet failed now and then](bug-watch-test-missed-the-passes.md)

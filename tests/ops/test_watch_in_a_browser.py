@@ -11,7 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.lineage import Form
 from skerry.formats.status import Waiting
 from skerry.ops.watch.logbook import open_logbook
-from skerry.ops.watch.pacing import share_bytes
+from skerry.ops.watch.pacing import Account, Pace, share_bytes
 from skerry.ops.watch.page import render
 from skerry.ops.watch.server import serving
 from tests.ops.projects import SITES
@@ -54,9 +54,12 @@ def test_a_real_fleet_from_before_its_nodes_start_until_fetch(project, open_page
     def observe(command, *options):
         project.start(command, "-m", "skerry", command, *options, folder=project.observer)
 
-    project.set(start="in 1 s", duration="20 min", steps=20_000)
+    # A score so far exists only during the passes. This budget pays for a look in every second, so none misses them.
+    project.set(start="in 1 s", duration="20 min", steps=20_000, budget="400 MB")
     project.add("merge", 'align_time = "20 s"')
     project.provision()
+    plan = Bundle.open(project.observer).plan
+    assert Pace(plan, 1).due_s(0, Account(asked_s=0, looks=1)) <= 2
     observe("watch", "--port", "0", "--every", "1 s")
     log = project.folder / "watch.log"
     address = wait_until(lambda: re.search(r"http://127\.0\.0\.1:\d+/", log.read_text()), "the address")[0]
